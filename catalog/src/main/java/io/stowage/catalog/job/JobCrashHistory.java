@@ -10,10 +10,10 @@ import java.util.OptionalLong;
  * Records the node crashes that a job was present at, so that a job which kills nodes cannot take
  * the cluster down.
  *
- * <p>A task that was running at two crashes, or a job that has outlived two coordinators, continues only in isolation: its job is then the only suspect
- * job that runs in the whole cluster. If a node crashes under it even then, it gets a last try one
- * minute later, when a burst of unrelated faults should be over. If that crashes too, the job
- * fails.
+ * <p>A task that was running at two crashes, or a job that has outlived two coordinators, continues
+ * only in isolation: its job is then the only suspect job that runs in the whole cluster. If a node
+ * crashes under it even then, it gets a last try one minute later, when a burst of unrelated faults
+ * should be over. If that crashes too, the job fails.
  *
  * @param takeovers how many of its coordinators have died
  * @param isolated whether it is the suspect that may run now
@@ -27,7 +27,8 @@ public record JobCrashHistory(
     boolean isolated,
     OptionalLong crashedAt,
     Optional<CoordinatorId> lastLostOwner,
-    int deathsTakenBack, int isolations) {
+    int deathsTakenBack,
+    int isolations) {
   public static final JobCrashHistory NONE =
       new JobCrashHistory(0, false, OptionalLong.empty(), Optional.empty(), 0, 0);
   public static final int DEATHS_BEFORE_ISOLATION = 2;
@@ -58,20 +59,24 @@ public record JobCrashHistory(
   }
 
   public JobCrashHistory inIsolation() {
-    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack, isolations);
+    return new JobCrashHistory(
+        takeovers, true, crashedAt, lastLostOwner, deathsTakenBack, isolations);
   }
 
   public JobCrashHistory inNextIsolation() {
-    return new JobCrashHistory(takeovers, true, crashedAt, lastLostOwner, deathsTakenBack, isolations + 1);
+    return new JobCrashHistory(
+        takeovers, true, crashedAt, lastLostOwner, deathsTakenBack, isolations + 1);
   }
 
   /** The suspected work has succeeded, so a later suspect of the same job has both its tries. */
   public JobCrashHistory acquitted() {
-    return new JobCrashHistory(takeovers, false, OptionalLong.empty(), lastLostOwner, deathsTakenBack, isolations);
+    return new JobCrashHistory(
+        takeovers, false, OptionalLong.empty(), lastLostOwner, deathsTakenBack, isolations);
   }
 
   public JobCrashHistory outOfIsolation() {
-    return new JobCrashHistory(takeovers, false, crashedAt, lastLostOwner, deathsTakenBack, isolations);
+    return new JobCrashHistory(
+        takeovers, false, crashedAt, lastLostOwner, deathsTakenBack, isolations);
   }
 
   public JobCrashHistory afterDeath(long now) {
@@ -87,7 +92,8 @@ public record JobCrashHistory(
 
   /** {@code lostOwner} is empty at a cluster version that cannot store it. */
   public JobCrashHistory afterTakeover(Optional<CoordinatorId> lostOwner) {
-    return new JobCrashHistory(takeovers + 1, isolated, crashedAt, lostOwner, deathsTakenBack, isolations);
+    return new JobCrashHistory(
+        takeovers + 1, isolated, crashedAt, lostOwner, deathsTakenBack, isolations);
   }
 
   /** Without the death of an owner that was only paused or cut off, whether counted yet or not. */
@@ -100,6 +106,7 @@ public record JobCrashHistory(
         isolated,
         crashedAt,
         Optional.of(owner),
-        deathsTakenBack + 1, isolations);
+        deathsTakenBack + 1,
+        isolations);
   }
 }

@@ -171,25 +171,28 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
 
   /**
    * Makes a job the only suspect job that may run (see {@code JobCrashHistory}), unless another is
-   * running or it must wait. It stays isolated until that is ended, or a node dies under it. Replies with
-   * the job's resulting state.
+   * running or it must wait. It stays isolated until that is ended, or a node dies under it.
+   * Replies with the job's resulting state.
    *
-   * @param turn only in logs before cluster version 8: that of the attempt which was to follow. Once
-   *     that had begun, this was a late copy.
+   * @param turn only in logs before cluster version 8: that of the attempt which was to follow.
+   *     Once that had begun, this was a late copy.
    * @param isolations how many the job has had. With any other number this is a late copy, whose
    *     isolation nobody would end. It tells late copies of the next two commands likewise.
    */
-  record Isolate(long job, CoordinatorId owner, Optional<Integer> turn, Optional<Integer> isolations)
+  record Isolate(
+      long job, CoordinatorId owner, Optional<Integer> turn, Optional<Integer> isolations)
       implements JobCatalogCommand<JobRecord> {}
 
   /**
    * Says that a worker died under an attempt that ran in isolation. That ends the isolation, or on
    * the last try the job. Replies with the job in its resulting state.
    */
-  record ReportCrash(long job, long attempt, Optional<Integer> isolations) implements JobCatalogCommand<JobRecord> {}
+  record ReportCrash(long job, long attempt, Optional<Integer> isolations)
+      implements JobCatalogCommand<JobRecord> {}
 
   /** Lets the next suspect run, since the work that this job was suspected for has succeeded. */
- record EndIsolation(long job, CoordinatorId owner, Optional<Integer> isolations) implements JobCatalogCommand<JobRecord> {}
+  record EndIsolation(long job, CoordinatorId owner, Optional<Integer> isolations)
+      implements JobCatalogCommand<JobRecord> {}
 
   /** Extends the {@code WriterHold} of an attempt. Replies whether that is still live. */
   record HoldWriters(long attempt, long commitsMs, long transactionsMs)

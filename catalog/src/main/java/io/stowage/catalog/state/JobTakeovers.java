@@ -80,27 +80,39 @@ final class JobTakeovers {
         job.attempt().stream()
             .anyMatch(latest -> latest.turn() >= command.turn().orElse(Integer.MAX_VALUE));
     if (!job.ended()
-        && !isLate && isCurrent(command.isolations(), job)
+        && !isLate
+        && isCurrent(command.isolations(), job)
         && job.owner().equals(command.owner())
         && !job.crashHistory().mustWait(now.millis())
         && jobStore.unfinished().stream().noneMatch(other -> other.crashHistory().isolated())) {
-      jobStore.update(job.withCrashHistory(command.isolations().isPresent() ? job.crashHistory().inNextIsolation() : job.crashHistory().inIsolation()));
+      jobStore.update(
+          job.withCrashHistory(
+              command.isolations().isPresent()
+                  ? job.crashHistory().inNextIsolation()
+                  : job.crashHistory().inIsolation()));
     }
     return jobStore.get(job.id()).abridgedTo(0);
   }
 
   JobRecord endIsolation(JobCatalogCommand.EndIsolation command) {
     JobRecord job = jobStore.get(command.job());
-    if (!job.ended() && job.owner().equals(command.owner()) && isCurrent(command.isolations(), job)) {
+    if (!job.ended()
+        && job.owner().equals(command.owner())
+        && isCurrent(command.isolations(), job)) {
       JobCrashHistory history = job.crashHistory();
-      jobStore.update(job.withCrashHistory(command.isolations().isPresent() && history.isolated() ? history.acquitted() : history.outOfIsolation()));
+      jobStore.update(
+          job.withCrashHistory(
+              command.isolations().isPresent() && history.isolated()
+                  ? history.acquitted()
+                  : history.outOfIsolation()));
     }
     return jobStore.get(job.id()).abridgedTo(0);
   }
 
   JobRecord reportCrash(JobCatalogCommand.ReportCrash command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
-    if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent() && isCurrent(command.isolations(), job)) {
+    if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()
+        && isCurrent(command.isolations(), job)) {
       noteDeath(job, now);
     }
     return jobStore.get(job.id()).abridgedTo(0);

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.catalogclient;
 
-import io.stowage.model.table.WorkerId;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.client.ManifestReader;
@@ -31,6 +30,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -64,8 +64,8 @@ public final class JobCatalogClient {
   private Optional<JobAttempt> orphaned = Optional.empty();
   private volatile boolean isolated;
 
- /** See {@link io.stowage.catalog.job.JobCrashHistory#isolations}. */
- private volatile int isolations;
+  /** See {@link io.stowage.catalog.job.JobCrashHistory#isolations}. */
+  private volatile int isolations;
 
   /** The publication that may have been started, until it is known what became of it. */
   private volatile Optional<JobCatalogCommand.StartPublishing> unsettled = Optional.empty();
@@ -92,7 +92,7 @@ public final class JobCatalogClient {
     sent = true;
     orphaned = job.attempt();
     suspect = job.crashHistory().needsIsolation();
- isolations = job.crashHistory().isolations();
+    isolations = job.crashHistory().isolations();
     turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
     unsettled =
         job.publication()
@@ -258,7 +258,8 @@ public final class JobCatalogClient {
   /** Lets the next suspect run, if this job was the one. */
   public void endIsolation() {
     if (isolated) {
-      catalog.call(new JobCatalogCommand.EndIsolation(id.orElseThrow(), owner, Optional.of(isolations)));
+      catalog.call(
+          new JobCatalogCommand.EndIsolation(id.orElseThrow(), owner, Optional.of(isolations)));
       isolated = false;
     }
   }
@@ -275,21 +276,25 @@ public final class JobCatalogClient {
     return suspect;
   }
 
-  public boolean isIsolated() { return isolated; }
+  public boolean isIsolated() {
+    return isolated;
+  }
 
- /**
- * Waits until this job is the only one suspected of causing crashes that may run. Returns the job
+  /**
+   * Waits until this job is the only one suspected of causing crashes that may run. Returns the job
    * if it has ended or been taken over meanwhile.
    */
   public Optional<JobRecord> awaitIsolation(StatementCancellation cancellation) {
     while (!isolated) {
       JobRecord job =
-          catalog.call(new JobCatalogCommand.Isolate(id.orElseThrow(), owner, Optional.empty(), Optional.of(isolations)));
+          catalog.call(
+              new JobCatalogCommand.Isolate(
+                  id.orElseThrow(), owner, Optional.empty(), Optional.of(isolations)));
       if (job.ended() || !job.owner().equals(owner)) {
         return Optional.of(job);
       }
       isolations = job.crashHistory().isolations();
- isolated = job.crashHistory().isolated();
+      isolated = job.crashHistory().isolated();
       if (!isolated) {
         cancellation.sleep(ISOLATION_POLL_INTERVAL);
       }
@@ -302,7 +307,8 @@ public final class JobCatalogClient {
    * finds it failed.
    */
   public void reportCrash(long attempt) {
-    catalog.call(new JobCatalogCommand.ReportCrash(id.orElseThrow(), attempt, Optional.of(isolations)));
+    catalog.call(
+        new JobCatalogCommand.ReportCrash(id.orElseThrow(), attempt, Optional.of(isolations)));
     isolated = false;
   }
 
@@ -323,7 +329,8 @@ public final class JobCatalogClient {
   }
 
   /** {@code newcomers} is as in {@link JobCatalogCommand.Commit}. */
- public CommitReply commit(long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics jobMetrics) {
+  public CommitReply commit(
+      long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics jobMetrics) {
     return commits.send(
         new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, newcomers, jobMetrics));
   }

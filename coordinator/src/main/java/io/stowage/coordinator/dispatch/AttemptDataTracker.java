@@ -1,12 +1,10 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.stream.Stream;
-import io.stowage.protocol.engine.ClusterLoad;
-import io.stowage.coordinator.dispatch.AttemptWorkers.Standing;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.coordinator.dispatch.AttemptWorkers.Standing;
 import io.stowage.coordinator.external.ExternalData;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.external.ExternalTable;
@@ -23,6 +21,7 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ClusterLoad;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Tracks where one attempt's data is: the replicas of its pinned files, the outputs of its finished
@@ -54,7 +54,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   private final AttemptWorkers workers = new AttemptWorkers();
   private ClusterLoad health = ClusterLoad.UNKNOWN;
-private final Set<WorkerId> avoided = new HashSet<>();
+  private final Set<WorkerId> avoided = new HashSet<>();
   private final Set<FileReplica> damaged = new LinkedHashSet<>();
   private final Set<WorkerId> usable = new HashSet<>();
   private final BrokenLinks links = new BrokenLinks(this::usableWorkers);
@@ -281,8 +281,8 @@ private final Set<WorkerId> avoided = new HashSet<>();
   }
 
   /**
-   * Reads the latest topology and health. A worker that has died or restarted since has lost all its
-   * task outputs, and one that has restarted is used again.
+   * Reads the latest topology and health. A worker that has died or restarted since has lost all
+   * its task outputs, and one that has restarted is used again.
    */
   void refresh() {
     long before = workers.epoch();
@@ -367,7 +367,9 @@ private final Set<WorkerId> avoided = new HashSet<>();
   }
 
   /** Leaves these workers out for as long as the attempt can do without them. */
-  void avoid(List<WorkerId> doubtful) { if (!doubtful.isEmpty()) { doubtful.stream().limit(usable.size() / WORKERS_FOR_EACH_AVOIDED).forEach(avoided::add);
+  void avoid(List<WorkerId> doubtful) {
+    if (!doubtful.isEmpty()) {
+      doubtful.stream().limit(usable.size() / WORKERS_FOR_EACH_AVOIDED).forEach(avoided::add);
       findUsable();
     }
   }
@@ -378,7 +380,9 @@ private final Set<WorkerId> avoided = new HashSet<>();
   }
 
   void markLost(WorkerId worker) {
-    if (workers.standingOf(worker) == Standing.LOST) { return; }
+    if (workers.standingOf(worker) == Standing.LOST) {
+      return;
+    }
     workers.lose(worker, incarnationOf(worker));
     links.forgetFailuresToReach(worker);
     findUsable();

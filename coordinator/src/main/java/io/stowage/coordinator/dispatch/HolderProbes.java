@@ -1,16 +1,16 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.TreeMap;
-import io.stowage.protocol.engine.TaskOutcome;
 import com.google.common.collect.Maps;
 import io.stowage.model.table.WorkerId;
-import java.util.Optional;
-import io.stowage.protocol.engine.TaskFault;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Calls a worker from which a task could not fetch, before anything is concluded from that failure.

@@ -64,7 +64,8 @@ public final class InheritedTasks {
   /** Stops the former attempt on these workers, and makes its outputs this execution's. */
   public static InheritedTasks collect(
       AttemptExecution execution, long former, List<WorkerId> usable) throws InterruptedException {
- List<WorkerId> workers = usable.stream().filter(worker -> !execution.clusterLoad().isSilent(worker)).toList();
+    List<WorkerId> workers =
+        usable.stream().filter(worker -> !execution.clusterLoad().isSilent(worker)).toList();
     record Answer(WorkerId worker, List<StartedTasks> batches, Set<Integer> moved) {}
     BlockingQueue<Answer> answers = new LinkedBlockingQueue<>();
     for (WorkerId worker : workers) {

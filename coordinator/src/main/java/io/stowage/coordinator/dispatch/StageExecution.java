@@ -1,7 +1,5 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
@@ -25,7 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** One stage of an attempt: its task assignments, and the state of each. */
 public final class StageExecution {
@@ -233,7 +233,8 @@ public final class StageExecution {
   }
 
   boolean isHeldOnAny(Predicate<WorkerId> workers) {
-    return isFinished() && runs.stream().anyMatch(run -> run.isHeld() && workers.test(run.output().worker()));
+    return isFinished()
+        && runs.stream().anyMatch(run -> run.isHeld() && workers.test(run.output().worker()));
   }
 
   /** The most bytes of its output that one worker must still keep. */

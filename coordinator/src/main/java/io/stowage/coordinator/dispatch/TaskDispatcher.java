@@ -48,8 +48,8 @@ import java.util.stream.Stream;
  * is recomputed when a later task needs it, and so are its own lost inputs, recursively. A broken
  * link loses nothing: {@link TaskRouter} has outputs forwarded round it.
  *
- * <p>Nor does a silent worker. What the attempt needs of it is hedged: it is computed elsewhere too,
- * and whichever can be had first is used.
+ * <p>Nor does a silent worker. What the attempt needs of it is hedged: it is computed elsewhere
+ * too, and whichever can be had first is used.
  */
 public final class TaskDispatcher {
   /**
@@ -75,9 +75,9 @@ public final class TaskDispatcher {
   private final TaskFaultHandler faults;
   private final StragglerDetector stragglers;
   private final TaskStealer stealer;
- private final HolderProbes probes;
- private final HedgeBudget hedges = new HedgeBudget();
- private final Map<WorkerId, Long> silentSince = new HashMap<>();
+  private final HolderProbes probes;
+  private final HedgeBudget hedges = new HedgeBudget();
+  private final Map<WorkerId, Long> silentSince = new HashMap<>();
   private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
 
   /** For each task that forwards an output, the task that made the output. */
@@ -117,12 +117,12 @@ public final class TaskDispatcher {
     this.messages = new TaskMessageBuilder(attempt, data, firstTask);
     this.stealer = new TaskStealer(execution, data);
     this.probes = new HolderProbes(execution, data);
- this.inputs = new LostInputFinder(data);
+    this.inputs = new LostInputFinder(data);
     this.faults = new TaskFaultHandler(attempt, execution, data, listener, originals);
     this.router = new TaskRouter(data);
     this.stragglers = new StragglerDetector(attempt);
     data.follow(execution.clusterLoad());
- data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
+    data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
   }
 
   /** Runs these stages concurrently until every task has reported. */
@@ -254,7 +254,7 @@ public final class TaskDispatcher {
   public void replaceOutputs(StageExecution stage, int from, TaskOutput undelivered)
       throws InterruptedException {
     data.refresh();
-    
+
     TaskExecution producer = stage.runs().get(from);
     if (producer.isAvailable(data) && producer.output().equals(undelivered)) {
       faults.giveUp(undelivered.worker());
@@ -293,7 +293,8 @@ public final class TaskDispatcher {
 
   /**
    * Retires the outputs that are not {@code needed}, if some worker holds over {@code bytes} of
-   * one, or a cordoned worker waits to be rid of it. Others are not worth the messages, and simply stay until the attempt ends.
+   * one, or a cordoned worker waits to be rid of it. Others are not worth the messages, and simply
+   * stay until the attempt ends.
    */
   public void retireAllBut(Set<Integer> needed, long bytes) {
     for (StageExecution stage : data.stages()) {
@@ -389,7 +390,9 @@ public final class TaskDispatcher {
     }
     boolean isOver = wave.stream().allMatch(StageExecution::isFinished);
     running.stream()
-        .filter(batch -> isOver || isNeedless(batch)) .toList() .forEach(this::stopNeedless);
+        .filter(batch -> isOver || isNeedless(batch))
+        .toList()
+        .forEach(this::stopNeedless);
   }
 
   /**
@@ -414,7 +417,8 @@ public final class TaskDispatcher {
       }
     }
     launch(routes);
-    return routes.entrySet().stream().allMatch(route -> route.getKey().runners() > 0 || !route.getValue().forwards().isEmpty());
+    return routes.entrySet().stream()
+        .allMatch(route -> route.getKey().runners() > 0 || !route.getValue().forwards().isEmpty());
   }
 
   private boolean mayHedge() {
@@ -436,7 +440,8 @@ public final class TaskDispatcher {
       Collection<TaskExecution> runs,
       BiFunction<TaskExecution, ToLongFunction<WorkerId>, Optional<TaskRouter.Route>> chooser) {
     Map<WorkerId, Long> load = new HashMap<>();
- running.forEach(batch -> load.merge(batch.worker(), (long) batch.tasksById().size(), Long::sum));
+    running.forEach(
+        batch -> load.merge(batch.worker(), (long) batch.tasksById().size(), Long::sum));
     Map<TaskExecution, TaskRouter.Route> routes = new LinkedHashMap<>();
     for (TaskExecution run : runs) {
       if (run.hasLaunchesLeft()) {
@@ -457,7 +462,10 @@ public final class TaskDispatcher {
     Map<TaskExecution, WorkerId> ready = new LinkedHashMap<>();
     Map<StageExecution, List<TaskRouter.Forward>> forwards = new LinkedHashMap<>();
     Set<TaskExecution> underWay =
-        running.stream().filter(batch -> data.answers(batch.worker())).flatMap(batch -> batch.tasks().stream()) .flatMap(run -> Stream.ofNullable(originals.get(run)))
+        running.stream()
+            .filter(batch -> data.answers(batch.worker()))
+            .flatMap(batch -> batch.tasks().stream())
+            .flatMap(run -> Stream.ofNullable(originals.get(run)))
             .collect(Collectors.toCollection(HashSet::new));
     routes.forEach(
         (run, route) -> {
@@ -517,7 +525,7 @@ public final class TaskDispatcher {
     Function<Task, Optional<InheritedTasks.Entry>> former = data.inherited().of(stage);
     List<Task> tasks = new ArrayList<>();
     SequencedMap<Integer, TaskExecution> byId = new LinkedHashMap<>();
- int hedged = 0;
+    int hedged = 0;
     for (TaskExecution run : runs) {
       Task task = messages.task(run, worker, taskPlacement);
       if (run.launches() == 0 && !run.stage().onlyForwards()) {
@@ -528,7 +536,7 @@ public final class TaskDispatcher {
         }
       }
       hedged += run.wouldBeHedge(data) ? 1 : 0;
- run.started(worker);
+      run.started(worker);
       tasks.add(task);
       byId.put(task.id(), run);
     }
@@ -536,7 +544,8 @@ public final class TaskDispatcher {
       return;
     }
     var outcomes = execution.run(stage, tasks);
-    var batch = new WorkerTaskBatch(worker, byId, clock.nanos(), data.workers().epoch(), hedged, outcomes);
+    var batch =
+        new WorkerTaskBatch(worker, byId, clock.nanos(), data.workers().epoch(), hedged, outcomes);
     running.add(batch);
     usedWorkers.add(worker);
     var _ = batch.outcomes().whenComplete((_, _) -> ended.add(batch));
@@ -595,7 +604,8 @@ public final class TaskDispatcher {
     }
     if (original != null) {
       original.addCopy(report, worker);
-    } else { run.accept(report, worker, data);
+    } else {
+      run.accept(report, worker, data);
     }
   }
 
@@ -603,7 +613,7 @@ public final class TaskDispatcher {
     running.remove(batch);
     hedges.charge(batch, clock.nanos());
     probes.forget(batch);
- batch.outcomes().cancel(true);
+    batch.outcomes().cancel(true);
     for (TaskExecution run : batch.tasks()) {
       run.ended(batch.worker());
       if (run.isSettled(data)) {
@@ -627,7 +637,9 @@ public final class TaskDispatcher {
     return batch.tasksById().values().stream().allMatch(run -> run.isSettled(data));
   }
 
-  /** Reads the workers' health, and stops the batches that are lost or that have lost their race. */
+  /**
+   * Reads the workers' health, and stops the batches that are lost or that have lost their race.
+   */
   private void followWorkers() {
     data.refresh();
     List<WorkerId> silent = data.workers().allIn(Standing.SILENT);
@@ -639,8 +651,12 @@ public final class TaskDispatcher {
       }
     }
     for (WorkerTaskBatch batch : List.copyOf(running)) {
-      if (probes.isHolding(batch)) { ended.add(batch); }
- if (batch.outcomes().isDone()) { continue; }
+      if (probes.isHolding(batch)) {
+        ended.add(batch);
+      }
+      if (batch.outcomes().isDone()) {
+        continue;
+      }
       if (data.workers().wasLostSince(batch.worker(), batch.epoch())
           || !data.isUsable(batch.worker())) {
         listener.tasksRepeated("%s is down, or has restarted".formatted(batch.worker()));
@@ -669,7 +685,7 @@ public final class TaskDispatcher {
     if (mayHedge()) {
       stragglers.findStragglers(running).forEach(this::speculate);
     }
- List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
+    List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
     for (WorkerTaskBatch batch : hung) {
       listener.tasksRepeated("%s makes no progress".formatted(batch.worker()));
       faults.reportUnreachable(batch.worker());

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.taskplanning.AssignedInput;
-import io.stowage.coordinator.taskplanning.DataLocations;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
@@ -44,7 +43,10 @@ final class TaskExecution {
   private final List<TaskOutput> copies = new ArrayList<>();
 
   private final Set<WorkerId> refusedCopies = new HashSet<>();
-  /** The outputs of other runs, which have the same rows and can take the place of the chosen one. */
+
+  /**
+   * The outputs of other runs, which have the same rows and can take the place of the chosen one.
+   */
   private final List<TaskOutput> spares = new ArrayList<>();
 
   /** Whether a hedge has given other rows than the output that it was to stand in for. */
@@ -55,7 +57,7 @@ final class TaskExecution {
   private @Nullable TaskOutput output;
   private int launches;
   private int forgivenLaunches;
- private int excusedLaunches;
+  private int excusedLaunches;
   private int lostRuns;
   private boolean released;
   private boolean retired;
@@ -139,7 +141,9 @@ final class TaskExecution {
     return output != null && !released && data.isSilent(output.worker());
   }
 
-  /** Whether a further run would add nothing. Files are on two machines, and outlive their writer. */
+  /**
+   * Whether a further run would add nothing. Files are on two machines, and outlive their writer.
+   */
   boolean isSettled(AttemptDataTracker data) {
     return isReported() && (!report().files().isEmpty() || isAvailable(data));
   }
@@ -199,7 +203,8 @@ final class TaskExecution {
     awaitedOn = worker;
   }
 
-  /** Its output counts as lost from now on. */ private void release() {
+  /** Its output counts as lost from now on. */
+  private void release() {
     released = true;
     copies.clear();
   }
@@ -210,9 +215,8 @@ final class TaskExecution {
     spares.clear();
   }
 
-  
   void loseOutputsOn(WorkerId worker, AttemptDataTracker data) {
-    
+
     copies.removeIf(copy -> copy.worker().equals(worker));
     spares.removeIf(spare -> spare.worker().equals(worker));
     if (output != null && output.worker().equals(worker)) {
@@ -258,7 +262,7 @@ final class TaskExecution {
 
   void started(WorkerId worker) {
     running.add(worker);
- awaitedOn = null;
+    awaitedOn = null;
     if (++launches > 1 || !worker.equals(assignment.preferred().getFirst())) {
       stage.markRetried();
     }
@@ -294,12 +298,15 @@ final class TaskExecution {
 
   /**
    * Accepts a run's output: the first that can be read is the task's, and others are spares. Other
-   * tasks may have read part of an earlier run's output, so all must have the same rows. A LIMIT or a
-   * tie in a ranking can make them differ. Then the attempt fails, unless it still has the first.
+   * tasks may have read part of an earlier run's output, so all must have the same rows. A LIMIT or
+   * a tie in a ranking can make them differ. Then the attempt fails, unless it still has the first.
    */
   void accept(TaskReport latest, WorkerId worker, AttemptDataTracker data) {
     renewLaunches();
-    if (report == null) { acceptFirst(latest, worker); } else if (latest.files().isEmpty() && report.fingerprint() == latest.fingerprint()
+    if (report == null) {
+      acceptFirst(latest, worker);
+    } else if (latest.files().isEmpty()
+        && report.fingerprint() == latest.fingerprint()
         && report.output().equals(latest.output())) {
       spares.add(outputOf(latest, worker));
       chooseOutput(data);

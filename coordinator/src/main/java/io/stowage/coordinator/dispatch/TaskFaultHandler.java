@@ -59,7 +59,8 @@ final class TaskFaultHandler {
         }
       }
       case TaskFault.WorkerLost(WorkerId holder)
-          when data.workers().wasAbsentSince(holder, batch.epoch()) -> run.excuseLaunch();
+          when data.workers().wasAbsentSince(holder, batch.epoch()) ->
+          run.excuseLaunch();
       case TaskFault.WorkerLost(WorkerId holder) -> {
         run.metBrokenLink(worker, holder);
         data.links().add(worker, holder, originals.containsKey(run));

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.Comparator;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.model.external.ExternalOutput;
@@ -20,6 +19,7 @@ import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -113,7 +113,12 @@ final class TaskMessageBuilder {
           case PhysicalOperator _ -> List.of();
         };
     return new Task(
-        nextTask++, worker, run.assignment().partition(), sources, destinations.stream().map(this::withSilentWorkersLast).toList(), external);
+        nextTask++,
+        worker,
+        run.assignment().partition(),
+        sources,
+        destinations.stream().map(this::withSilentWorkersLast).toList(),
+        external);
   }
 
   /** A silent member keeps its place in the copyset, but the task should not wait for its copy. */

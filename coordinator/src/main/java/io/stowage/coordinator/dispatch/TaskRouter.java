@@ -60,7 +60,11 @@ final class TaskRouter {
     return run.assignment()
         .candidateWorkers(data, load)
         .filter(
-            worker -> data.takesTasks(worker) && run.mayTry(worker) && wanted.test(worker) && obstacles(run, worker).isEmpty())
+            worker ->
+                data.takesTasks(worker)
+                    && run.mayTry(worker)
+                    && wanted.test(worker)
+                    && obstacles(run, worker).isEmpty())
         .findFirst()
         .map(worker -> new Route(worker, List.of()));
   }
@@ -83,7 +87,8 @@ final class TaskRouter {
         () -> assignment.withoutLocalOutputs().candidateWorkers(data, load);
     return Streams.concat(
             run.awaitedOn().filter(worker -> others.get().anyMatch(worker::equals)).stream(),
-            inPlace(run, load), Stream.of(others).flatMap(Supplier::get))
+            inPlace(run, load),
+            Stream.of(others).flatMap(Supplier::get))
         .filter(run::mayTry);
   }
 

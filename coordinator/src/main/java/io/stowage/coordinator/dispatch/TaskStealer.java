@@ -56,8 +56,8 @@ final class TaskStealer {
   private final Map<WorkerTaskBatch, Map<WorkerId, List<Integer>>> offers = new HashMap<>();
 
   /**
-   * When each batch is offered afresh. A worker keeps a task whose input has not yet arrived, so its
-   * refusal is not final.
+   * When each batch is offered afresh. A worker keeps a task whose input has not yet arrived, so
+   * its refusal is not final.
    */
   private final Map<WorkerTaskBatch, Long> renewals = new HashMap<>();
 
@@ -77,7 +77,7 @@ final class TaskStealer {
       return List.of();
     }
     offers.keySet().retainAll(running);
- renewals.keySet().retainAll(running);
+    renewals.keySet().retainAll(running);
     asking.values().removeIf(batch -> !running.contains(batch) || data.isSilent(batch.worker()));
     Set<WorkerId> busy = running.stream().map(WorkerTaskBatch::worker).collect(Collectors.toSet());
     List<Theft> thefts = new ArrayList<>();
@@ -132,7 +132,8 @@ final class TaskStealer {
   /** Tasks that are repeated keep the whole job waiting, so they are spread at once. */
   private boolean isWorthAsking(WorkerTaskBatch batch, long now) {
     return batch.tasksById().size() > coresOf(batch.worker())
-        && data.answers(batch.worker()) && !batch.stage().onlyForwards()
+        && data.answers(batch.worker())
+        && !batch.stage().onlyForwards()
         && (batch.stage().isFinished()
             || (now - batch.startedAt() >= LEAST_AGE.toNanos()
                 && !batch.stage().isJoinedInPlace()));
@@ -156,7 +157,6 @@ final class TaskStealer {
     return byThief;
   }
 
-  
   private Stream<WorkerId> eligibleFor(TaskExecution run, List<RegisteredWorker> up) {
     Collection<AssignedInput> inputs = run.assignment().inputs().values();
     if (up.isEmpty() || run.assignment().readsAlignedOutputs()) {

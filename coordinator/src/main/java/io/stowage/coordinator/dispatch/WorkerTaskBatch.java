@@ -1,6 +1,5 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.concurrent.Future;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.util.Collections;
@@ -10,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** The tasks of one stage that were sent to one worker in one message. */
 final class WorkerTaskBatch implements DispatchEvent {
@@ -31,14 +31,17 @@ final class WorkerTaskBatch implements DispatchEvent {
   WorkerTaskBatch(
       WorkerId worker,
       SequencedMap<Integer, TaskExecution> tasks,
-      long startedAt, long epoch, int hedges, CompletableFuture<List<TaskOutcome>> outcomes) {
+      long startedAt,
+      long epoch,
+      int hedges,
+      CompletableFuture<List<TaskOutcome>> outcomes) {
     this.worker = worker;
     this.stage = tasks.sequencedValues().getFirst().stage();
     this.sent = List.copyOf(tasks.keySet());
     this.kept = tasks;
     this.startedAt = startedAt;
- this.epoch = epoch;
- this.hedgedShare = (double) hedges / tasks.size();
+    this.epoch = epoch;
+    this.hedgedShare = (double) hedges / tasks.size();
     this.outcomes = outcomes;
   }
 
@@ -81,7 +84,8 @@ final class WorkerTaskBatch implements DispatchEvent {
   }
 
   boolean hasSucceeded() {
-    return outcomes.state() == Future.State.SUCCESS && outcomesByTask().values().stream().allMatch(TaskOutcome.Done.class::isInstance);
+    return outcomes.state() == Future.State.SUCCESS
+        && outcomesByTask().values().stream().allMatch(TaskOutcome.Done.class::isInstance);
   }
 
   /** The outcome of each of its {@link #tasks}, once the worker has answered. */

@@ -1,9 +1,5 @@
 package io.stowage.coordinator.engine;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.HashMap;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.stage.Stage;
@@ -14,17 +10,21 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Wraps an attempt's execution, and tells {@link PoisonJobDetector} about workers that crash while running its tasks. A call that starts a suspect task blocks until that may run.
+ * Wraps an attempt's execution, and tells {@link PoisonJobDetector} about workers that crash while
+ * running its tasks. A call that starts a suspect task blocks until that may run.
  */
 final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
   private final PoisonJobDetector deaths;
@@ -41,13 +41,21 @@ final class CrashReportingAttemptExecution extends ForwardingAttemptExecution {
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
     return tasks.isEmpty()
         ? super.run(stage, tasks)
-        : watch(() -> tasks.stream().map(task -> TaskIdentity.of(stage, task)).toList(), tasks.getFirst().worker(), () -> super.run(stage, tasks), all -> all);
+        : watch(
+            () -> tasks.stream().map(task -> TaskIdentity.of(stage, task)).toList(),
+            tasks.getFirst().worker(),
+            () -> super.run(stage, tasks),
+            all -> all);
   }
 
   @Override
   public CompletableFuture<TaskOutcome> load(
       WorkerId worker, int task, List<Field> fields, CopyInputChunk chunk) {
-    return watch(() -> List.of(TaskIdentity.of(chunk)), worker, () -> super.load(worker, task, fields, chunk), List::of);
+    return watch(
+        () -> List.of(TaskIdentity.of(chunk)),
+        worker,
+        () -> super.load(worker, task, fields, chunk),
+        List::of);
   }
 
   /** A death is noted before the caller learns of it, and so before it can retry. */

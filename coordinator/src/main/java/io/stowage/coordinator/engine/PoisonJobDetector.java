@@ -21,8 +21,8 @@ import java.util.function.Supplier;
  *
  * <p>For example, a task kills w0, is retried on w1 and kills that too, so it is a suspect. But if
  * w0 and w1 are cut off together, w1 answers no ping before the retry, and the count stays at one.
- * It also stays at one if w1 announced its stop, or died under other tasks, or if the same process of
- * w0 has registered again by then.
+ * It also stays at one if w1 announced its stop, or died under other tasks, or if the same process
+ * of w0 has registered again by then.
  */
 public final class PoisonJobDetector {
   private static final int SUSPECT = JobCrashHistory.DEATHS_BEFORE_ISOLATION;
@@ -46,7 +46,9 @@ public final class PoisonJobDetector {
   /** For each task that has not succeeded since, the workers that have crashed under it in turn. */
   private final Map<TaskIdentity, List<WorkerDeath>> chains = new HashMap<>();
 
-  /** The crashes that ended the last attempt. Its tasks are cut anew, so all continue that chain. */
+  /**
+   * The crashes that ended the last attempt. Its tasks are cut anew, so all continue that chain.
+   */
   private int inherited;
 
   /** How many turns the job has had, and whether it still has the latest. */

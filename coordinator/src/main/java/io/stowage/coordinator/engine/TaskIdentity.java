@@ -1,10 +1,10 @@
 package io.stowage.coordinator.engine;
 
-import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
+import io.stowage.protocol.engine.CopyInputChunk;
 import java.util.List;
 import java.util.Optional;
 
@@ -19,7 +19,8 @@ record TaskIdentity(
   private static final int LOADING = -1;
 
   static TaskIdentity of(CopyInputChunk chunk) {
-    return new TaskIdentity(0, LOADING, Optional.empty(), Long.hashCode(chunk.firstLine()), List.of());
+    return new TaskIdentity(
+        0, LOADING, Optional.empty(), Long.hashCode(chunk.firstLine()), List.of());
   }
 
   static TaskIdentity of(Stage stage, Task task) {

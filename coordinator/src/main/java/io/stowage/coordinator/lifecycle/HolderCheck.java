@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -17,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Calls the holders of files that are about to be published. A holder may have died since it
@@ -25,7 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 record HolderCheck(
     AttemptExecution execution, ClusterTopology topology, StatementCancellation cancellation) {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
- private static final Duration WATCH = Duration.ofMillis(250);
+  private static final Duration WATCH = Duration.ofMillis(250);
 
   /** Whether two machines answer for each of these lists of holders. */
   boolean areSafe(List<List<WorkerId>> holderLists) {
@@ -35,8 +35,8 @@ record HolderCheck(
   }
 
   /**
-   * The holders that do not answer, of files that can be copied again. One that the cluster knows to
-   * be silent is not waited for, as long as its files have other holders and machines to go to.
+   * The holders that do not answer, of files that can be copied again. One that the cluster knows
+   * to be silent is not waited for, as long as its files have other holders and machines to go to.
    */
   Set<WorkerId> silentAmongReplaceable(List<List<WorkerId>> holderLists) {
     Predicate<WorkerId> isSilent = execution.clusterLoad()::isSilent;
@@ -49,7 +49,8 @@ record HolderCheck(
   }
 
   /** Waits only until two machines have answered for each list, or all its holders have failed. */
-  private Set<WorkerId> silentAmong(List<List<WorkerId>> holderLists, Predicate<WorkerId> isHopeless) {
+  private Set<WorkerId> silentAmong(
+      List<List<WorkerId>> holderLists, Predicate<WorkerId> isHopeless) {
     Map<WorkerId, CompletableFuture<Boolean>> pings = new TreeMap<>();
     List<CompletableFuture<Void>> settled = new ArrayList<>();
     for (List<WorkerId> holders : holderLists) {
@@ -71,12 +72,15 @@ record HolderCheck(
       settled.add(enough);
     }
     CompletableFuture<Boolean> all = FutureCombinators.allOf(settled).thenApply(_ -> true);
-    for (long waits = PATIENCE.dividedBy(WATCH); waits > 0 && !cancellation.await(all, false, WATCH); waits--) {
-      pings.forEach((holder, ping) -> {
-        if (!ping.isDone() && isHopeless.test(holder)) {
-          ping.complete(false);
-        }
-      });
+    for (long waits = PATIENCE.dividedBy(WATCH);
+        waits > 0 && !cancellation.await(all, false, WATCH);
+        waits--) {
+      pings.forEach(
+          (holder, ping) -> {
+            if (!ping.isDone() && isHopeless.test(holder)) {
+              ping.complete(false);
+            }
+          });
     }
     boolean inTime = all.isDone();
     return Set.copyOf(Maps.filterValues(pings, ping -> !ping.getNow(inTime)).keySet());

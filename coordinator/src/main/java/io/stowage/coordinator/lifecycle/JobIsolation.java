@@ -7,8 +7,8 @@ import io.stowage.coordinator.request.StatementCancellation;
 import java.util.Optional;
 
 /**
- * One job's use of the cluster's turn for suspects. A job that is suspected of crashing coordinators
- * keeps it from the start of an attempt. Any other has it only for its suspect tasks.
+ * One job's use of the cluster's turn for suspects. A job that is suspected of crashing
+ * coordinators keeps it from the start of an attempt. Any other has it only for its suspect tasks.
  */
 final class JobIsolation implements PoisonJobDetector.Isolation {
   private final JobCatalogClient jobClient;

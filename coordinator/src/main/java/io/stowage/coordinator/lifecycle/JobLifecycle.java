@@ -68,7 +68,7 @@ final class JobLifecycle {
   private final JobMonitor monitor;
   private final JobMetricsCollector metrics;
   private final JobIsolation isolation;
- private final PoisonJobDetector poisonDetector;
+  private final PoisonJobDetector poisonDetector;
   private final PositionalColumnsCheck columns = new PositionalColumnsCheck();
 
   /** Whether a {@link QueryResultStreamer} has taken the job over, and will end it. */
@@ -102,8 +102,8 @@ final class JobLifecycle {
     this.now = now;
     this.monitor = new JobMonitor(request, jobClient::id, context.log());
     this.metrics = monitor.metrics();
- this.isolation = new JobIsolation(jobClient, monitor, cancellation);
- this.poisonDetector = new PoisonJobDetector(isolation);
+    this.isolation = new JobIsolation(jobClient, monitor, cancellation);
+    this.poisonDetector = new PoisonJobDetector(isolation);
   }
 
   /**
@@ -363,7 +363,7 @@ final class JobLifecycle {
             begun.inputs(),
             metrics);
     isolation.begun(begun.attempt());
- jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
+    jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
     try {
       AttemptResult result =
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));
@@ -380,7 +380,7 @@ final class JobLifecycle {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
       }
       poisonDetector.acquit();
- jobClient.endIsolation();
+      jobClient.endIsolation();
       delivering = true;
       monitor.waitForClient();
       return deliver(result.answer(), attemptContext);

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.stream.Collectors;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.TableChange;
@@ -35,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -68,7 +68,8 @@ record OutputCommitter(
     Set<Long> awaited = new HashSet<>();
     int recopies = 0;
     Set<WorkerId> failedTargets = ConcurrentHashMap.newKeySet();
-    var restarted = new RestartedHolders(attemptContext.attempt(), attemptContext.execution(), cancellation);
+    var restarted =
+        new RestartedHolders(attemptContext.attempt(), attemptContext.execution(), cancellation);
     while (true) {
       cancellation.check();
       Set<WorkerId> silent = silentHolders(change);
@@ -77,7 +78,8 @@ record OutputCommitter(
               change.files().stream().map(file -> without(silent, file)).toList(),
               context.clusterView().topology());
       TableChange confirmed = change.withFiles(answered.files());
-      switch (jobClient.commit(attemptContext.attempt(), confirmed, answered.incarnations(), finalMetrics(answer))) {
+      switch (jobClient.commit(
+          attemptContext.attempt(), confirmed, answered.incarnations(), finalMetrics(answer))) {
         case CommitReply.Published(JobRecord job) -> {
           context.replicaReporter().awaitLateCopies(attemptContext, confirmed.files());
           return new AttemptOutcome.Recorded(
@@ -172,15 +174,25 @@ record OutputCommitter(
   }
 
   private TableChange copiedAgain(
-      TableChange change, TableChange confirmed, Set<FileId> unsafe, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
+      TableChange change,
+      TableChange confirmed,
+      Set<FileId> unsafe,
+      Set<WorkerId> silent,
+      Set<WorkerId> failedTargets) {
     ClusterTopology topology = context.clusterView().refresh();
-    Map<FileId, List<WorkerId>> confirmedHolders = confirmed.files().stream().collect(Collectors.toMap(DataFile::id, DataFile::holders));
+    Map<FileId, List<WorkerId>> confirmedHolders =
+        confirmed.files().stream().collect(Collectors.toMap(DataFile::id, DataFile::holders));
     List<CompletableFuture<DataFile>> files =
         change.files().stream()
             .map(
                 file ->
                     unsafe.contains(file.id())
-                        ? copy(file, confirmedHolders.getOrDefault(file.id(), List.of()), topology, silent, failedTargets)
+                        ? copy(
+                                file,
+                                confirmedHolders.getOrDefault(file.id(), List.of()),
+                                topology,
+                                silent,
+                                failedTargets)
                             .completeOnTimeout(file, COPY_TIME.toMillis(), TimeUnit.MILLISECONDS)
                         : CompletableFuture.completedFuture(file))
             .toList();
@@ -191,15 +203,22 @@ record OutputCommitter(
   }
 
   /**
-   * Brings a file back to its full number of replicas. 
+   * Brings a file back to its full number of replicas.
    *
    * @param confirmed those of its holders that the commit had listed
- * @param failedTargets the workers that have taken no copy, which are asked last. It is added to.
+   * @param failedTargets the workers that have taken no copy, which are asked last. It is added to.
    */
   private CompletableFuture<DataFile> copy(
-      DataFile file, List<WorkerId> confirmed, ClusterTopology topology, Set<WorkerId> silent, Set<WorkerId> failedTargets) {
+      DataFile file,
+      List<WorkerId> confirmed,
+      ClusterTopology topology,
+      Set<WorkerId> silent,
+      Set<WorkerId> failedTargets) {
     Predicate<WorkerId> isTrusted =
-        id -> !silent.contains(id) && topology.serves(id) && !attemptContext.execution().clusterLoad().isSilent(id);
+        id ->
+            !silent.contains(id)
+                && topology.serves(id)
+                && !attemptContext.execution().clusterLoad().isSilent(id);
 
     List<WorkerId> sound = confirmed.stream().filter(isTrusted).toList();
     WorkerId source =

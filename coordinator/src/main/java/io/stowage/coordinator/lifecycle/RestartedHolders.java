@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
@@ -55,13 +54,16 @@ final class RestartedHolders {
           long incarnation =
               topology.worker(holder).map(RegisteredWorker::incarnation).orElseThrow();
           incarnations.put(holder, incarnation);
-          awaited.computeIfAbsent(holder, _ -> new ArrayList<>()).add(check(file, holder, incarnation));
+          awaited
+              .computeIfAbsent(holder, _ -> new ArrayList<>())
+              .add(check(file, holder, incarnation));
         }
       }
     }
     awaited.forEach(this::awaitAll);
     return new Confirmed(
-        files.stream().map(file -> withConfirmedHolders(file, incarnations)).toList(), incarnations);
+        files.stream().map(file -> withConfirmedHolders(file, incarnations)).toList(),
+        incarnations);
   }
 
   /** A check that has failed is made again, since the file may have been copied there since. */
@@ -86,7 +88,11 @@ final class RestartedHolders {
   private DataFile withConfirmedHolders(DataFile file, Map<WorkerId, Long> incarnations) {
     return file.heldBy(
         file.holders().stream()
-            .filter(holder -> !incarnations.containsKey(holder) || isConfirmed(new Replica(file.id(), holder, incarnations.getOrDefault(holder, 0L))))
+            .filter(
+                holder ->
+                    !incarnations.containsKey(holder)
+                        || isConfirmed(
+                            new Replica(file.id(), holder, incarnations.getOrDefault(holder, 0L))))
             .toList());
   }
 

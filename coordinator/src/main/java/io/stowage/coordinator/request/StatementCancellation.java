@@ -125,7 +125,8 @@ public final class StatementCancellation {
 
   /** Runs blocking work. A cancellation interrupts it, and it then throws QUERY_CANCELED. */
   public <T> T during(Interruptible<T> work) {
-    boolean isNested = allowInterrupt(Thread.currentThread()); try {
+    boolean isNested = allowInterrupt(Thread.currentThread());
+    try {
       return work.run();
     } catch (InterruptedException e) {
       cancel("because its thread was interrupted");
@@ -134,7 +135,11 @@ public final class StatementCancellation {
       // Libraries report an interrupt in their own ways.
       check();
       throw e;
-    } finally { if (!isNested) { forbidInterrupt(); } }
+    } finally {
+      if (!isNested) {
+        forbidInterrupt();
+      }
+    }
   }
 
   /**
@@ -155,7 +160,11 @@ public final class StatementCancellation {
   }
 
   /** Returns whether that was allowed already. */
- private synchronized boolean allowInterrupt(Thread thread) { check(); boolean wasAllowed = thread.equals(waiting); waiting = thread; return wasAllowed;
+  private synchronized boolean allowInterrupt(Thread thread) {
+    check();
+    boolean wasAllowed = thread.equals(waiting);
+    waiting = thread;
+    return wasAllowed;
   }
 
   private synchronized void forbidInterrupt() {

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.dispatch;
 
-import org.junit.jupiter.api.Test;
-import java.util.SplittableRandom;
-
 import static io.stowage.coordinator.dispatch.SimulatedFleet.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
 
 /** A fault costs the work that was on that worker, and nothing else. */
 final class DispatchSimulationTest {
@@ -15,7 +15,8 @@ final class DispatchSimulationTest {
   void noFinishedTaskIsRunAgainWhileItsOutputCanBeRead() {
     for (int seed = 0; seed < SEEDS; seed++) {
       var random = new SplittableRandom(seed);
-      var fleet = new SimulatedFleet(random.nextInt(5, 13), random.nextLong(SECOND / 5, 2 * SECOND));
+      var fleet =
+          new SimulatedFleet(random.nextInt(5, 13), random.nextLong(SECOND / 5, 2 * SECOND));
       injectFaults(fleet, random, random.nextLong(2 * SECOND, 20 * SECOND), 30);
 
       assertThatCode(() -> fleet.runJob(random.nextInt(1, 5), random.nextInt(1, 40)))
@@ -25,7 +26,8 @@ final class DispatchSimulationTest {
   }
 
   /** At most two workers have a fault at a time. */
-  private static void injectFaults(SimulatedFleet fleet, SplittableRandom random, long gap, int count) {
+  private static void injectFaults(
+      SimulatedFleet fleet, SplittableRandom random, long gap, int count) {
     for (int i = 0; i < count; i++) {
       fleet.after(
           i * gap + random.nextLong(gap),
@@ -89,6 +91,9 @@ final class DispatchSimulationTest {
 
     fleet.runJob(1, 200);
 
-    assertThat(fleet.launches).anyMatch(launch -> launch.at() > 20 * SECOND && launch.worker().equals(fleet.nodes.getFirst().id));
+    assertThat(fleet.launches)
+        .anyMatch(
+            launch ->
+                launch.at() > 20 * SECOND && launch.worker().equals(fleet.nodes.getFirst().id));
   }
 }

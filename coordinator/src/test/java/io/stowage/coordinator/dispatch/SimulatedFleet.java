@@ -1,51 +1,51 @@
 package io.stowage.coordinator.dispatch;
 
-import io.stowage.protocol.engine.ClusterLoad;
-import io.stowage.model.stage.TaskOutput;
-import io.stowage.model.plan.MaterializedScan;
-import java.util.concurrent.CompletableFuture;
-import java.util.Deque;
-import java.util.concurrent.BlockingQueue;
-import io.stowage.catalog.node.WorkerSpec;
-import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.model.type.DataSize;
-import java.util.HashSet;
-import io.stowage.protocol.rpc.NodeAddress;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stowage.catalog.node.RegisteredWorker;
-import io.stowage.model.stage.TaskReport;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Set;
-import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.engine.TaskFault;
-import java.time.Duration;
-import java.util.TreeMap;
-import io.stowage.model.plan.ExchangeKind;
-import io.stowage.model.stage.Stage;
-import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
-import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
-import io.stowage.coordinator.taskplanning.AssignedInput;
-import io.stowage.protocol.engine.SurrenderedTasks;
-import java.util.List;
-import java.util.ArrayDeque;
-import io.stowage.model.property.DeliveredProperties;
-import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.model.stage.Task;
-import io.stowage.catalog.placement.ClusterPlacement;
-import io.stowage.model.property.Distribution;
-import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.plan.Exchange;
-import java.util.SortedMap;
-import java.lang.reflect.Proxy;
-import java.util.Optional;
-import java.util.stream.IntStream;
-
-import static org.assertj.core.api.Assertions.assertThat;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataSize;
+import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ClusterLoad;
+import io.stowage.protocol.engine.SurrenderedTasks;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /**
  * Workers of one core that only let time pass, for a real dispatcher on one thread. It knows which
@@ -135,7 +135,9 @@ final class SimulatedFleet implements DispatchClock {
     }
 
     private CompletableFuture<Boolean> ping() {
-      return pausedAt == NEVER ? CompletableFuture.completedFuture(isUp) : new CompletableFuture<>();
+      return pausedAt == NEVER
+          ? CompletableFuture.completedFuture(isUp)
+          : new CompletableFuture<>();
     }
 
     private void register(WorkerState next) {
@@ -233,7 +235,8 @@ final class SimulatedFleet implements DispatchClock {
   private StageExecution stage(int id, int tasks) {
     var any = new DeliveredProperties(Distribution.SCATTERED, List.of());
     var scan = new PhysicalPlan(MaterializedScan.whole(id - 1, List.of()), List.of(), any, OUTPUT);
-    var plan = new PhysicalPlan(new Exchange(new ExchangeKind.Gather()), List.of(scan), any, OUTPUT);
+    var plan =
+        new PhysicalPlan(new Exchange(new ExchangeKind.Gather()), List.of(scan), any, OUTPUT);
     Map<Integer, AssignedInput> inputs =
         id == 0 ? Map.of() : Map.of(0, new AssignedInput.AllSenders(id - 1));
     return new StageExecution(
@@ -247,7 +250,9 @@ final class SimulatedFleet implements DispatchClock {
                         Optional.empty(),
                         i,
                         inputs,
-                        IntStream.range(i, i + 3).mapToObj(n -> nodes.get(n % nodes.size()).id).toList()))
+                        IntStream.range(i, i + 3)
+                            .mapToObj(n -> nodes.get(n % nodes.size()).id)
+                            .toList()))
             .toList());
   }
 
@@ -306,7 +311,7 @@ final class SimulatedFleet implements DispatchClock {
               case "run" -> run((Stage) arguments[0], (List<Task>) arguments[1]);
               case "surrender" -> CompletableFuture.completedFuture(SurrenderedTasks.NONE);
               case "ping" -> node((WorkerId) arguments[0]).ping();
- case "clusterLoad" -> load;
+              case "clusterLoad" -> load;
               default -> null;
             });
   }

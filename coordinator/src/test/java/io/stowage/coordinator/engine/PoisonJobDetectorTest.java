@@ -1,10 +1,5 @@
 package io.stowage.coordinator.engine;
 
-import io.stowage.protocol.engine.TaskFault;
-import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.protocol.engine.ClusterLoad;
-import java.util.ArrayList;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.node.RegisteredWorker;
@@ -22,16 +17,19 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataSize;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -126,7 +124,8 @@ final class PoisonJobDetectorTest {
   private void dieUnderTask(AttemptExecution execution, int partition, long process) {
     WorkerActivity activity = new WorkerActivity(0, 0, List.of(), process);
     load.report(WORKER, new WorkerLoad(NetworkLinkLoad.IDLE, 0, false, false, List.of(), activity));
-    Task task = new Task((int) incarnation, WORKER, partition, Map.of(), List.of(), Optional.empty());
+    Task task =
+        new Task((int) incarnation, WORKER, partition, Map.of(), List.of(), Optional.empty());
     var call = execution.run(STAGE, List.of(task));
     incarnation++;
     call.cancel(true);
@@ -138,7 +137,9 @@ final class PoisonJobDetectorTest {
             ClusterLoad.class.getClassLoader(),
             new Class<?>[] {ClusterLoad.class},
             (_, method, arguments) ->
-                method.getName().equals("isCordoned") ? announcesStops : method.invoke(load, arguments));
+                method.getName().equals("isCordoned")
+                    ? announcesStops
+                    : method.invoke(load, arguments));
   }
 
   /** A worker that answers pings and nothing else. */

@@ -60,7 +60,11 @@ class OutputCommitterTest {
   @Test
   void replicasOnWorkersThatHaveAllRestartedStillCount() {
     try (var cluster = new InMemoryTestCluster(folder, 6)) {
-      cluster.first().before(JobCatalogCommand.Commit.class, () -> cluster.engine().workers().forEach(cluster::restart));
+      cluster
+          .first()
+          .before(
+              JobCatalogCommand.Commit.class,
+              () -> cluster.engine().workers().forEach(cluster::restart));
       SessionTestClient client = cluster.connect();
 
       client.run(CREATE);

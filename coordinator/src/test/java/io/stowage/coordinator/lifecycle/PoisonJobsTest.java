@@ -1,7 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.job.JobCrashHistory;
@@ -15,7 +13,9 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.worker.core.OperatorObserverFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -72,7 +72,7 @@ class PoisonJobsTest {
 
   @Test
   void aSuspectKeepsTheStagesThatItHasFinished() {
-    
+
     AtomicInteger lastStageRuns = new AtomicInteger();
     Set<Long> attempts = ConcurrentHashMap.newKeySet();
     cluster
@@ -86,7 +86,8 @@ class PoisonJobsTest {
               return OperatorObserverFactory.NONE.of(stage, task);
             });
 
-    assertThat(client.run("SELECT count(*) FROM generate_series(1, 5000000) g(i)")).isEqualTo("5000000");
+    assertThat(client.run("SELECT count(*) FROM generate_series(1, 5000000) g(i)"))
+        .isEqualTo("5000000");
     assertThat(bidsForIsolation).hasValue(1);
     assertThat(attempts).hasSize(1);
   }

@@ -115,7 +115,12 @@ final class NativeAttemptExecution implements AttemptExecution {
   @Override
   public Stream<EncodedResultRows> read(
       TaskOutput output, List<DataType> types, ResultRowFormat form) {
-    return ResultPageReader.stream(workers.link(output.worker()), () -> clusterLoad.isSilent(output.worker()), attempt, output, form);
+    return ResultPageReader.stream(
+        workers.link(output.worker()),
+        () -> clusterLoad.isSilent(output.worker()),
+        attempt,
+        output,
+        form);
   }
 
   @Override

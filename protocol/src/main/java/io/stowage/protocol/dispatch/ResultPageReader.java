@@ -1,8 +1,5 @@
 package io.stowage.protocol.dispatch;
 
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
-import java.util.function.BooleanSupplier;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
@@ -10,12 +7,15 @@ import io.stowage.protocol.link.ResultPage;
 import io.stowage.protocol.link.TaskFaultClassifier;
 import io.stowage.protocol.link.TaskFaultException;
 import io.stowage.protocol.link.WorkerApi;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -32,8 +32,8 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
 
   private static final Duration WATCH = Duration.ofMillis(250);
 
- private final WorkerApi holder;
- private final BooleanSupplier isHolderSilent;
+  private final WorkerApi holder;
+  private final BooleanSupplier isHolderSilent;
   private final long attempt;
   private final TaskOutput output;
   private final ResultRowFormat form;
@@ -43,9 +43,14 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
   private long rows;
 
   private ResultPageReader(
-      WorkerApi holder, BooleanSupplier isHolderSilent, long attempt, TaskOutput output, ResultRowFormat form) {
+      WorkerApi holder,
+      BooleanSupplier isHolderSilent,
+      long attempt,
+      TaskOutput output,
+      ResultRowFormat form) {
     super(Long.MAX_VALUE, Spliterator.ORDERED);
-    this.holder = holder; this.isHolderSilent = isHolderSilent;
+    this.holder = holder;
+    this.isHolderSilent = isHolderSilent;
     this.attempt = attempt;
     this.output = output;
     this.form = form;
@@ -53,10 +58,15 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
   }
 
   static Stream<EncodedResultRows> stream(
-      WorkerApi holder, BooleanSupplier isHolderSilent, long attempt, TaskOutput output, ResultRowFormat form) {
+      WorkerApi holder,
+      BooleanSupplier isHolderSilent,
+      long attempt,
+      TaskOutput output,
+      ResultRowFormat form) {
     return output.measure().rows() == 0
         ? Stream.empty()
-        : StreamSupport.stream(new ResultPageReader(holder, isHolderSilent, attempt, output, form), false);
+        : StreamSupport.stream(
+            new ResultPageReader(holder, isHolderSilent, attempt, output, form), false);
   }
 
   @Override
@@ -86,7 +96,10 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
     ahead.add(holder.read(attempt, output.task(), asked++, form));
   }
 
-  /** Once rows have been passed on, a silent holder is waited for: a second run may order them otherwise. */
+  /**
+   * Once rows have been passed on, a silent holder is waited for: a second run may order them
+   * otherwise.
+   */
   private ResultPage await(CompletableFuture<ResultPage> page) {
     while (rows == 0 && !endsWithin(page, WATCH)) {
       if (isHolderSilent.getAsBoolean()) {
@@ -101,7 +114,10 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
     }
   }
 
-private static boolean endsWithin(CompletableFuture<?> call, Duration time) {
-    return call.isDone() || call.handle((_, _) -> true).completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS).join();
+  private static boolean endsWithin(CompletableFuture<?> call, Duration time) {
+    return call.isDone()
+        || call.handle((_, _) -> true)
+            .completeOnTimeout(false, time.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
   }
 }

@@ -79,7 +79,10 @@ public interface ClusterLoad {
     reportUnreachable(worker, incarnation, attempt);
   }
 
-  /** Whether the worker has not been heard from for about a second, though it is not known to have ended. */
+  /**
+   * Whether the worker has not been heard from for about a second, though it is not known to have
+   * ended.
+   */
   default boolean isSilent(WorkerId worker) {
     return false;
   }

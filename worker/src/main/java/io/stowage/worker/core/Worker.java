@@ -233,7 +233,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   /** Whether a stop would now cost some job work. A cordoned worker waits until it would not. */
   public boolean isNeeded() {
-    return unfinishedTasks.get() > 0 || attempts.anyNeedsWorker() || !services.replicator().copyingAttempts().isEmpty();
+    return unfinishedTasks.get() > 0
+        || attempts.anyNeedsWorker()
+        || !services.replicator().copyingAttempts().isEmpty();
   }
 
   public MemoryPool memory() {

@@ -1,6 +1,5 @@
 package io.stowage.worker.output;
 
-import java.util.Set;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
@@ -25,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -41,7 +41,7 @@ public final class TaskOutputStore implements CloseableResource {
   private final PartitioningExecutor executor;
   private final Map<Integer, TaskOutputBuffer> outputs = new ConcurrentHashMap<>();
   private final Set<Integer> retired = ConcurrentHashMap.newKeySet();
- private final LinkPressure pressure;
+  private final LinkPressure pressure;
   private final UnreportedSpills spills = new UnreportedSpills();
   private final AtomicLong servedBytes = new AtomicLong();
   private volatile boolean closed;
@@ -177,7 +177,7 @@ public final class TaskOutputStore implements CloseableResource {
 
   /** Leaves it to {@code keeper} for how long these outputs stay. */
   public void retire(List<Integer> tasks, RetiredOutputs keeper) {
- retired.addAll(tasks);
+    retired.addAll(tasks);
     tasks.stream().map(outputs::get).filter(Objects::nonNull).forEach(keeper::add);
     keeper.review();
   }

@@ -20,4 +20,12 @@ public interface WorkerDirectory {
   default boolean isDeclaredDead(WorkerId worker) {
     return false;
   }
+
+  /**
+   * Whether the worker's heartbeats were overdue according to the latest heartbeat reply. Calls to
+   * such a worker are given up early. A coordinator hedges its calls instead, so it answers false.
+   */
+  default boolean isSilent(WorkerId worker) {
+    return false;
+  }
 }

@@ -16,6 +16,7 @@ public final class PeerAddressCache implements WorkerDirectory {
   private final Map<WorkerId, Entry> entries = new ConcurrentHashMap<>();
 
   private volatile Set<WorkerId> dead = Set.of();
+  private volatile Set<WorkerId> silent = Set.of();
 
   private record Entry(String text, NodeAddress address) {}
 
@@ -32,6 +33,16 @@ public final class PeerAddressCache implements WorkerDirectory {
   /** Replaces the set of workers that are known to be dead. */
   public void noteDead(List<WorkerId> workers) {
     dead = Set.copyOf(workers);
+  }
+
+  @Override
+  public boolean isSilent(WorkerId worker) {
+    return silent.contains(worker);
+  }
+
+  /** Replaces the set of workers whose heartbeats are overdue. */
+  public void noteSilent(List<WorkerId> workers) {
+    silent = Set.copyOf(workers);
   }
 
   void learn(StageProto.WorkerAddress peer) {

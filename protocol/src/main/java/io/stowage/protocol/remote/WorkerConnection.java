@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.PendingFutures;
+import io.stowage.protocol.link.SilentWorkerException;
 import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcDeadlineException;
@@ -30,7 +31,9 @@ import java.util.function.Supplier;
  * <ul>
  *   <li>Is the link cut? New TCP connections tell, since packet loss stalls each one independently,
  *       and the kernel accepts them however busy the process is.
- *   <li>Is the process paused or dead? That is for the membership service to say.
+ *   <li>Is the process paused or dead? That is for the membership service to say. While it calls
+ *       the worker silent and the ping is unanswered, all calls fail at once, so that none keeps a
+ *       window, a buffer or a thread from transfers to others.
  * </ul>
  *
  * <p>A call whose own connection stalls is sent again, if that is safe. Silence is counted in
@@ -98,7 +101,8 @@ final class WorkerConnection {
       Options options, RpcMethod<Q, A> method, Q request, Function<A, R> decoder) {
     Optional<NodeAddress> address = directory.addressOf(worker);
     if (address.isEmpty() || isUnreachable()) {
-      return CompletableFuture.failedFuture(lost(address.isEmpty() ? "is down" : "is silent"));
+      return CompletableFuture.failedFuture(
+          address.isEmpty() ? lost("is down") : unreachable("is silent"));
     }
     latestTraffic = options.traffic();
     RpcStub stub = peerAt(address.get(), options.traffic());
@@ -162,11 +166,20 @@ final class WorkerConnection {
       probe(address.get());
     }
     if (isUnreachable()) {
-      fail("does not answer");
+      fail(() -> unreachable("does not answer"));
     }
   }
 
   private boolean isUnreachable() {
+    return isCutOrStuck()
+        || (silentChecks.get() > CHECKS_BEFORE_PING && directory.isSilent(worker));
+  }
+
+  private StowageException unreachable(String problem) {
+    return isCutOrStuck() ? lost(problem) : new SilentWorkerException(worker);
+  }
+
+  private boolean isCutOrStuck() {
     return unconnectedChecks.get() >= CHECKS_BEFORE_CUT
         || silentChecks.get() >= CHECKS_BEFORE_STUCK;
   }
@@ -213,12 +226,12 @@ final class WorkerConnection {
   /** Fails the calls under way, and lets later ones try afresh. */
   private void giveUp(String problem) {
     endSilence();
-    fail(problem);
+    fail(() -> lost(problem));
   }
 
-  private void fail(String problem) {
+  private void fail(Supplier<StowageException> reason) {
     if (!pending.isEmpty()) {
-      StowageException failure = lost(problem);
+      StowageException failure = reason.get();
       System.getLogger(WorkerConnection.class.getName())
           .log(System.Logger.Level.WARNING, "calls are given up: " + failure.getMessage());
       pending.failAll(failure);

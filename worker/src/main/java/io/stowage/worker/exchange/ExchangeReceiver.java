@@ -8,6 +8,7 @@ import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Receives the input of one exchange for all the tasks that arrived in one request. */
@@ -33,6 +33,8 @@ final class ExchangeReceiver implements CloseableResource {
 
   /** The inputs that stay with their senders, of which tasks will fetch only the repeated keys. */
   private final Set<ShuffleReceiveBuffer> leftToSelect = ConcurrentHashMap.newKeySet();
+
+  private final Set<ShuffleReceiveBuffer> unread = new HashSet<>();
 
   private record TaskInput(
       List<ShufflePartitionRequest> requests,
@@ -188,15 +190,21 @@ final class ExchangeReceiver implements CloseableResource {
     }
   }
 
-  /** Keeps what has arrived of incomplete inputs for their tasks' next run, and frees the rest. */
+  /** Notes that a task never started, so that its input is kept even if it is complete. */
+  void keepInputOf(Task task) {
+    unread.add(inputOf(task).buffer());
+  }
+
+  /**
+   * Keeps what has arrived of incomplete or unread inputs for their tasks' next run, and frees the
+   * rest.
+   */
   @Override
   public void close() {
     buffers.forEach(
         (key, buffer) -> {
-          boolean complete =
-              downloads.getOrDefault(buffer, Map.of()).values().stream()
-                  .allMatch(each -> each.arrival().state() == Future.State.SUCCESS);
-          if (readers.getOrDefault(buffer, 0) == 0 || (complete && buffer.hasAllBlocks())) {
+          if (readers.getOrDefault(buffer, 0) == 0
+              || (!unread.contains(buffer) && buffer.hasAllBlocks())) {
             buffer.close();
           } else {
             exchangeContext.interrupted().keep(key, buffer);

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Everything that the tasks of one request read from earlier stages. A task's input is downloaded
@@ -37,11 +38,13 @@ public final class StageShuffleInputs implements CloseableResource {
   private static final long MOST_AHEAD_BYTES = 8 << 20;
 
   private final ExchangeContext exchangeContext;
+  private final List<Task> tasks;
   private final ShuffleDownloader downloader;
   private final Map<Integer, ExchangeReceiver> receivers = new HashMap<>();
 
   public StageShuffleInputs(Stage stage, List<Task> tasks, ExchangeContext exchangeContext) {
     this.exchangeContext = exchangeContext;
+    this.tasks = tasks;
     this.downloader = new ShuffleDownloader(stage.attempt(), exchangeContext);
     for (StageExchange exchange : StageExchange.allOf(stage)) {
       receivers.put(exchange.node(), new ExchangeReceiver(exchange, exchangeContext));
@@ -192,6 +195,12 @@ public final class StageShuffleInputs implements CloseableResource {
   @Override
   public void close() {
     stopDownloads();
+    for (Task task : tasks) {
+      if (receivers.values().stream()
+          .anyMatch(it -> it.arrival(task).state() != Future.State.SUCCESS)) {
+        receivers.values().forEach(receiver -> receiver.keepInputOf(task));
+      }
+    }
     CloseableResource.closeAll(receivers.values());
   }
 }

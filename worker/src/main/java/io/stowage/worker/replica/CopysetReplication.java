@@ -8,6 +8,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.ComputedCopyOutcome;
 import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.protocol.link.SilentWorkerException;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.worker.transfer.LinkUser;
@@ -25,6 +26,8 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -35,6 +38,9 @@ import java.util.stream.Stream;
  * to repair. Each worker that has received the files passes them on too, so a table that is
  * replicated on 600 workers reaches them all in ten steps.
  *
+ * <p>A target that falls silent becomes the last spare. So it is waited for only if no other worker
+ * can give the files their second machine, or their second rack.
+ *
  * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
  * that does not goes back into the queue, and is treated as above. But if it could compute later,
  * and is not needed for the second replica, it is asked once more and may then take its time. A
@@ -43,6 +49,10 @@ import java.util.stream.Stream;
 final class CopysetReplication {
   /** The writer sends so many copies at a time, and every other holder one. */
   private static final int WRITER_PARALLEL_COPIES = 2;
+
+  /** A transfer to a silent worker fails at once, so the next one must not follow at once. */
+  private static final Executor AFTER_A_PAUSE =
+      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
 
   private final ReplicaSender sender;
   private final WorkerId self;
@@ -68,6 +78,7 @@ final class CopysetReplication {
   private final Set<WorkerId> interruptible = ConcurrentHashMap.newKeySet();
 
   private final Set<WorkerId> mayComputeLater = new HashSet<>();
+  private final Set<WorkerId> fellSilent = ConcurrentHashMap.newKeySet();
 
   /** What each worker had synced when a transfer to it broke off. Nobody sends that again. */
   private final Map<WorkerId, Set<FileId>> partlySent = new TreeMap<>();
@@ -249,14 +260,27 @@ final class CopysetReplication {
                   mayWait ? TransferPriority.BACKGROUND : TransferPriority.FOREGROUND,
                   mayWait && mayComputeLater.remove(member))));
     }
-    if (needsForegroundCopy() && !spares.isEmpty()) {
-      idleSenders.remove(self);
-      hops.add(open(self, spares.removeFirst(), TransferPriority.FOREGROUND));
+    for (WorkerId spare : List.copyOf(spares)) {
+      if (needsForegroundCopy()
+          || (isFirstInAnotherRack(spare)
+              && members.stream().noneMatch(this::isFirstInAnotherRack))) {
+        spares.remove(spare);
+        idleSenders.remove(self);
+        hops.add(open(self, spare, TransferPriority.FOREGROUND));
+      }
     }
     return hops;
   }
 
   private void send(Hop hop) {
+    if (fellSilent.contains(hop.to())) {
+      AFTER_A_PAUSE.execute(() -> sendAlone(hop));
+    } else {
+      sendAlone(hop);
+    }
+  }
+
+  private void sendAlone(Hop hop) {
     ReplicaSendBatch alone = new ReplicaSendBatch();
     send(hop, alone);
     alone.dispatch(sender);
@@ -357,6 +381,9 @@ final class CopysetReplication {
     boolean wasStopped = FailureUnwrapper.unwrap(failure).state() == SqlState.QUERY_CANCELED;
     if (wasStopped && task.mayBeRepeated() && interruptible.remove(hop.to())) {
       members.addFirst(hop.to());
+    } else if (SilentWorkerException.isCauseOf(failure)) {
+      fellSilent.add(hop.to());
+      spares.addLast(hop.to());
     } else if (hop.priority() == TransferPriority.BACKGROUND) {
       leftToRepair++;
       spares.addFirst(hop.to());

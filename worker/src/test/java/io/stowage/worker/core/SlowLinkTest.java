@@ -4,11 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskInput;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
@@ -19,6 +23,7 @@ import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.OpenShuffleRequest;
 import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.SilentWorkerException;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
 import io.stowage.worker.core.TestStageRunner.Ran;
@@ -178,6 +183,35 @@ class SlowLinkTest {
     assertThat(gather(stage).join().reports().getFirst().output().rows())
         .isEqualTo(TestStageRunner.routedTo(cuts, 0, 4 * ROWS).size());
     assertThat(deliveredBlocks).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aTaskThatLacksOneInputKeepsTheOther() {
+    List<TaskOutput> pieces = stages.generate(ROWS, 3).pieces();
+    PhysicalPlan side = TestStageRunner.exchange(new ExchangeKind.Gather());
+    List<Column> columns = TestStageRunner.COLUMNS;
+    Stage stage =
+        stages.stage(
+            TestStageRunner.node(new UnionAll(columns, List.of(columns, columns)), side, side),
+            Optional.empty(),
+            Map.of(1, pieces.subList(2, 3), 3, pieces.subList(1, 2)));
+    TaskInput all = TaskInput.Senders.OF_STAGE;
+    TaskInput none = new TaskInput.Senders(Optional.of(List.of()), false);
+    // The first task shares the input from C, and needs no other. So its start shows that this is
+    // here.
+    CompletableFuture<Void> gate = close(B);
+    onTaskStart = () -> gate.completeExceptionally(new SilentWorkerException(B));
+
+    Ran first =
+        stages.run(
+            stage, 2, i -> stages.task(A, 0, Map.of(1, all, 3, i == 0 ? none : all), List.of()));
+    assertThat(first.outcomes().getLast())
+        .isEqualTo(new TaskOutcome.Failed(new TaskFault.WorkerLost(B)));
+
+    gates.clear();
+    close(C).completeExceptionally(new SilentWorkerException(C));
+    Ran again = stages.run(stage, 1, _ -> stages.task(A, 0, Map.of(1, all, 3, all), List.of()));
+    assertThat(again.reports().getFirst().output().rows()).isEqualTo(ROWS / 3 * 2);
   }
 
   @Test

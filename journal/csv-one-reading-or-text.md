@@ -24,6 +24,20 @@ A declared type is never given up, so whoever wants an error for an odd value de
 | Odd values with `max_bad_lines` | The column keeps its type | TEXT. No line would then be bad, and programs that set `heavy` aside would break. |
 | Bytes that are not UTF-8 | Refused, with the byte | Falling back to windows-1252. It accepts nearly any bytes, and so silently garbles other encodings. |
 
+## Rows of only NULLs in our own files
+COPY writes the row `(NULL, NULL)` as `,`, and a spreadsheet writes an empty row with the same bytes. The names of a folder's files show that COPY wrote them, but the user names a single file.
+These ways to mark such a file were weighed against the readers' rules. None was built, and the manual states the limit.
+
+| Mark | Why it is not sound |
+|---|---|
+| `"",` for the row | COPY FROM and other programs read an empty text, or fail in a column of numbers. |
+| CR LF at the end of that row alone | PostgreSQL refuses a file with mixed line ends. |
+| Needless quotes around one name of the header | The header is written before the rows are known, so every file would differ from PostgreSQL's, or the job would run twice. One more pair of quotes also means already that a line is a row, so the header of a file that is joined to an unmarked one would become data. |
+| An extended attribute, or metadata in S3 | A copy loses it, and the same bytes would then give other rows. |
+| Line ends of LF alone as the sign of a database | Spreadsheets on Linux write them too. |
+
+None could help `COPY TO STDOUT` or `sql --csv`, which must print what psql prints.
+
 ## What was measured
 The CSV and TSV files of up to 8 MB in fivethirtyeight/data, plotly/datasets and vega/vega-datasets were read with `read_csv` and no option.
 

@@ -63,6 +63,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`csv-copy-folder-delimiter-not-found`](csv-copy-folder-delimiter-not-found.md). A folder that COPY wrote with semicolons was one column.
 - [`csv-date-order-ignored-without-separators`](csv-date-order-ignored-without-separators.md). `date_order` was ignored for dates without separators.
 - [`csv-date-order-ignored`](csv-date-order-ignored.md). `date_order` was ignored for dots and names of months.
+- [`csv-doubts-decided-in-silence`](csv-doubts-decided-in-silence.md). Late dates, exported texts and some rows were changed, and empty reports were refused as copies.
 - [`csv-first-row-with-code-taken-for-header`](csv-first-row-with-code-taken-for-header.md). A first row with a code was taken for a possible header.
 - [`csv-header-taken-for-title`](csv-header-taken-for-title.md). A header was passed over as a title.
 - [`csv-headers-and-totals-misread-as-rows`](csv-headers-and-totals-misread-as-rows.md). Totals above or among the rows, and a repeated header, were rows.

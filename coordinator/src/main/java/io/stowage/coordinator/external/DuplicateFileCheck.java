@@ -5,7 +5,10 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.CsvReadOptions;
+import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.StoredObject;
+import io.stowage.storage.external.ExternalFileSummary;
 import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectReader;
 import io.stowage.storage.objectstore.ObjectStore;
@@ -19,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,18 +42,16 @@ final class DuplicateFileCheck {
               "(?s)(.*)(~|\\.(?:bak|orig|tmp|part|partial|filepart|crdownload|_COPYING_))"),
           Pattern.compile("(?is)(.*" + DATA_ENDING + ")([._ -]+\\p{L}[^/]*)"));
 
-  /** What browsers, file managers and wget add to a name that is taken. */
+  /** What browsers, file managers and wget add to a name that is taken. 2025 is a year. */
   private static final Pattern MARK_OF_REPEAT =
       Pattern.compile(
-          "(?i)(?: ?\\((?:\\d+|copy)\\)|(?: -)? copy(?: \\d+)?){1,8}(?=(?:\\.\\w+){0,3}$)|(?<=\\p{L})\\.\\d+$");
-
-  private static final Pattern CSV_NAME = Pattern.compile("(?is).*\\.(?:[ct]sv|txt)");
+          "(?i)(?: ?\\((?:\\d{1,3}|copy)\\)|(?: -)? copy(?: \\d+)?){1,8}(?=(?:\\.\\w+){0,3}$)|(?<=\\p{L})\\.\\d+$");
 
   /** So many bytes are compared at either end, which keeps planning quick for files of any size. */
   private static final int BYTES_AT_AN_END = 1 << 16;
 
   /** Stands for the first {@code length} bytes of a file. */
-  private record Sample(long length, HashCode ends, boolean hasSecondLine) {}
+  private record Sample(long length, HashCode ends) {}
 
   private DuplicateFileCheck() {}
 
@@ -72,15 +74,13 @@ final class DuplicateFileCheck {
         compared,
         file -> {
           String name = firstNameOf(file);
-          boolean isCsv = CSV_NAME.matcher(name).matches();
           Optional<Sample> whole = sampleOf(store, file, file.size());
-          // Files with only a header are equal, but double no row.
-          if (whole.filter(it -> it.hasSecondLine() || !isCsv).isPresent()) {
-            requireDistinct(file, seen.putIfAbsent(Map.entry(name, whole.get()), file));
+          if (whole.isPresent()) {
+            requireDistinct(store, file, seen.putIfAbsent(Map.entry(name, whole.get()), file));
           }
           StoredObject first = files.get(name);
-          if (first != null && startAlike(store, first, file, isCsv)) {
-            requireDistinct(file, first);
+          if (first != null && startAlike(store, first, file)) {
+            requireDistinct(store, file, first);
           }
         });
   }
@@ -98,10 +98,10 @@ final class DuplicateFileCheck {
 
   /** One download may have broken off, or the file may have grown between the two. */
   private static boolean startAlike(
-      ObjectStore store, StoredObject one, StoredObject other, boolean isCsv) {
+      ObjectStore store, StoredObject one, StoredObject other) {
     long length = Math.min(one.size(), other.size());
     Optional<Sample> start =
-        sampleOf(store, one, length).filter(it -> it.hasSecondLine() || !isCsv);
+        sampleOf(store, one, length);
     return start.isPresent() && start.equals(sampleOf(store, other, length));
   }
 
@@ -114,17 +114,34 @@ final class DuplicateFileCheck {
     try (ObjectReader reader = store.open(file)) {
       byte[] head = reader.read(0, end);
       byte[] tail = length == end ? new byte[0] : reader.read(length - end, end);
-      int lineEnd = Bytes.indexOf(head, (byte) '\n');
       return Optional.of(
           new Sample(
               length,
-              Hashing.murmur3_128().hashBytes(Bytes.concat(head, tail)),
-              length > end || (lineEnd >= 0 && lineEnd < end - 2)));
+              Hashing.murmur3_128().hashBytes(Bytes.concat(head, tail))));
     }
   }
 
-  private static void requireDistinct(StoredObject file, @Nullable StoredObject twin) {
-    if (twin != null) {
+  /** The reports of days on which nothing happened are equal, but double no row. */
+  private static boolean mayHaveRows(ObjectStore store, StoredObject file) {
+    return file.size() > BYTES_AT_AN_END
+        || Stream.of(ExternalFileFormat.PARQUET, new CsvReadOptions(Map.of()))
+            .noneMatch(format -> isEmptyAs(format, store, file));
+  }
+
+  private static boolean isEmptyAs(ExternalFileFormat format, ObjectStore store, StoredObject file) {
+    try {
+      return ExternalFileSummary.read(store, file, format, 0).rows() == 0;
+    } catch (StowageException e) {
+      if (!e.state().code().matches("22...|0A000")) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static void requireDistinct(
+      ObjectStore store, StoredObject file, @Nullable StoredObject twin) {
+    if (twin != null && mayHaveRows(store, file) && mayHaveRows(store, twin)) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
           "%s repeats the contents of %s, as a second download does, so rows would be read twice; delete one, or name each file that you mean with a URL of its own"

@@ -87,4 +87,25 @@ class CsvRowsOfRightShapeTest extends CsvFilesTestBase {
     assertThat(read(CITIES + ",,\n")).endsWith("Hull|4|40");
     assertThat(notices()).contains("empty_rows => true");
   }
+
+  @Test
+  void aLineOfSpacesBetweenDelimitersIsARow() throws IOException {
+    assertThat(read("id,note\n1,a\n, \n  \n2,b\n")).endsWith("1|a\nNULL| \n2|b");
+    assertThat(read("id, note\n1, a\n , \n2, b\n")).endsWith("1|a\n2|b");
+  }
+
+  @Test
+  void aFirstLineWithMarkersAboveNumbersMayBeARow() throws IOException {
+    assertThat(read("Leeds,NA,NA\nYork,2,4\nHull,3,5\n")).contains("line 1", "header => false");
+    assertThat(read("game,NA,EU\nGo,2,4\n")).startsWith("game TEXT|NA BIGINT|EU BIGINT");
+  }
+
+  @Test
+  void aFirstLineThatCountsIsNoHeaderWithoutAWord() throws IOException {
+    String text = "ann,1,2,3,4,5,6\nbob,2,5,17,22,38,40\n";
+    assertThat(read(text)).hasLineCount(2);
+    assertThat(notices()).contains("header => false");
+    write("part-aaaaaaaaaaaa-00000-0000.csv", text);
+    assertThat(readAt(folder.resolve("part-aaaaaaaaaaaa-00000-0000.csv"))).startsWith("22P04");
+  }
 }

@@ -294,6 +294,28 @@ class ReadParquetTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void equalFilesAreSecondDownloadsOnlyIfTheyHaveRows() throws IOException {
+    for (String name : List.of("a (1).parquet", "a (2).parquet")) {
+      writeWithDuckDb("p/" + name, "SELECT 7 AS id LIMIT 0", "");
+    }
+    assertThat(run("SELECT count(*) FROM read_parquet('@/p')")).isEqualTo("0");
+    for (String empty : List.of("id,kg\n", "id,kg\r\n\r\n", "sep=,\nid,kg\n")) {
+      String folder = "in" + empty.length();
+      write(folder + "/a.log", empty);
+      write(folder + "/a.log.1", empty);
+      write(folder + "/a.log.2", empty + "1,2\n");
+      assertThat(run("SELECT count(*) FROM read_csv('@/%s')".formatted(folder))).isEqualTo("1");
+    }
+    for (String name :
+        List.of("years/a (2024).csv", "years/a (2025).csv", "twice/a.csv", "twice/a (1).csv")) {
+      write(name, "1,2\n");
+    }
+    assertThat(run("SELECT count(*) FROM read_csv('@/years', header => false)")).isEqualTo("2");
+    assertThat(error("SELECT count(*) FROM read_csv('@/twice', header => false)"))
+        .contains("second download");
+  }
+
+  @Test
   void aSecondDownloadIsKnownByItsBytes() throws IOException {
     String rows = "id\n1\n2\n";
     for (String name :

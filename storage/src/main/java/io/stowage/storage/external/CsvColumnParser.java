@@ -33,6 +33,7 @@ final class CsvColumnParser {
   private final int position;
   private final int width;
   private final boolean isNumber;
+  private final boolean hasMarkers;
 
   /** The kinds of plainly written text that are parsed as they are. */
   private final Set<Kind> plainKinds = EnumSet.noneOf(Kind.class);
@@ -57,6 +58,8 @@ final class CsvColumnParser {
     this.position = position;
     this.width = rows.layout().names().size();
     this.isNumber = CsvColumnTally.isNumber(type);
+    this.hasMarkers =
+        (isNumber || type.isDateOrTime()) && (!column.guessed() || rows.layout().mayHaveMarkers());
     this.convention =
         isNumber
             ? options.decimal().orElse(decimalMark(conventions, column.name(), rows.layout()))
@@ -137,7 +140,7 @@ final class CsvColumnParser {
       return;
     }
     CsvColumnTally tally = new CsvColumnTally();
-    tally.add(cells, position, width, rows.layout().syntax().delimiter());
+    tally.add(cells, position, width, rows.layout());
     Optional<DataType> found = tally.type(options, Set.of());
     sawText = found.isPresent();
     if (found.filter(it -> !it.equals(DataType.TEXT)).isPresent()) {
@@ -219,7 +222,7 @@ final class CsvColumnParser {
   private boolean isNull(String text) {
     return text.isBlank()
         || text.strip().equals(options.nullText())
-        || ((isNumber || type.isDateOrTime()) && CsvSpelling.isMarker(text.strip()));
+        || (hasMarkers && CsvSpelling.isMarker(text.strip()));
   }
 
   private String respell(String text) {
@@ -243,6 +246,14 @@ final class CsvColumnParser {
       return isPadded ? text.replace(".", "").replace(',', '.') : text;
     }
     String plain = readingOf(text, spelling).orElseThrow(() -> doubt(text, spelling));
+    if (kind == Kind.SHORT_DATE
+        && column.guessed()
+        && options.dateOrder().isEmpty()
+        && CsvDateTally.isInDoubt(text, plain)) {
+      throw misfit(
+          "\"%s\" may be a code, or a date of either century; with date_order its year is from 1970 to 2069, or keep the text with %s"
+              .formatted(text, types(DataType.TEXT)));
+    }
     if (type.isInteger()) {
       plain = ZERO_FRACTION.matcher(plain).replaceFirst("");
     }

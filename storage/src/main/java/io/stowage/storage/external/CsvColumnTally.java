@@ -52,7 +52,8 @@ public final class CsvColumnTally {
   private Optional<String> firstSpaced = Optional.empty();
 
   /** Counts one column of rows that have {@code width} cells each. */
-  void add(UnparsedCells cells, int column, int width, char delimiter) {
+  void add(UnparsedCells cells, int column, int width, CsvLayout layout) {
+    char delimiter = layout.tellingDelimiter();
     // A column that has had only words is merely glanced at.
     int words = count(Kind.WORD) > 0 && count(Kind.WORD) == filled() ? WORDS_OF_A_TEXT - 4 : 0;
     delimiters.add(delimiter);
@@ -66,7 +67,7 @@ public final class CsvColumnTally {
               ? Kind.WORD
               : CsvSpelling.plainKindOf(cells.bytes(), cells.start(cell), cells.end(cell));
       if (kind == null) {
-        kind = add(cells.string(cell), delimiter);
+        kind = add(cells.string(cell), delimiter, layout.mayHaveMarkers());
         words = kind == Kind.WORD || kind == Kind.CODE ? words + 1 : 0;
         continue;
       }
@@ -109,9 +110,9 @@ public final class CsvColumnTally {
     return firstDay.filter(_ -> mayBeDays && strays(NUMBERS) == 0);
   }
 
-  private Kind add(String text, char delimiter) {
+  private Kind add(String text, char delimiter, boolean mayBeMarker) {
     CsvSpelling spelling = CsvSpelling.of(text);
-    Kind kind = spelling.kind();
+    Kind kind = spelling.kind() == Kind.MISSING && !mayBeMarker ? Kind.WORD : spelling.kind();
     isPlain = false;
     if (NUMBERS.contains(kind)) {
       numbers.add(text, spelling, delimiter);
@@ -147,7 +148,7 @@ public final class CsvColumnTally {
   /** The type of texts that are all written as PostgreSQL would, such as the names of folders. */
   static DataType plainTypeOf(Set<String> texts) {
     CsvColumnTally tally = new CsvColumnTally();
-    texts.forEach(text -> tally.add(text, ','));
+    texts.forEach(text -> tally.add(text, ',', true));
     DataType found = tally.type(new CsvReadOptions(Map.of()), Set.of()).orElse(DataType.TEXT);
     DataType type = found.equals(EXACT) ? DataType.DOUBLE : found;
     boolean suitsAll =

@@ -39,12 +39,21 @@ final class CsvDateTally {
     }
     if (spelling.kind() == Kind.SHORT_DATE) {
       hasShortYears = true;
-      // 10.13.16 may be a version, and 10-13-16 a code.
-      needsOption |= !text.contains("/");
+      needsOption |= mayBeCode(text);
       spelling.readings().entrySet().stream()
           .filter(reading -> EITHER_CENTURY.matcher(reading.getValue()).lookingAt())
           .forEach(reading -> centuryInDoubt.add(reading.getKey()));
     }
+  }
+
+  /** Whether a date with a year of two digits, and this reading, keeps its column TEXT. */
+  static boolean isInDoubt(String shortDate, String reading) {
+    return mayBeCode(shortDate) || EITHER_CENTURY.matcher(reading).lookingAt();
+  }
+
+  /** 10.13.16 may be a version, and 10-13-16 a code. */
+  private static boolean mayBeCode(String shortDate) {
+    return !shortDate.contains("/");
   }
 
   void addAll(CsvDateTally other) {

@@ -20,6 +20,7 @@ import java.util.regex.Pattern;
  * @param numbersColumns whether so many of them count that it is no accident, and the next row's do
  *     not
  * @param recurs whether one of the {@code texts} is in its column again
+ * @param hasMarker whether a marker of NULL, such as NA, is above values
  * @param hasLoneWord whether one of the {@code names} is above nothing but several numbers or dates
  */
 record CsvHeaderEvidence(
@@ -31,6 +32,7 @@ record CsvHeaderEvidence(
     boolean counts,
     boolean numbersColumns,
     boolean recurs,
+    boolean hasMarker,
     boolean hasLoneWord) {
   private static final int COMPARED_ROWS = 12;
   private static final int COUNT_BEYOND_CHANCE = 6;
@@ -47,12 +49,13 @@ record CsvHeaderEvidence(
     boolean hasDateOrTruth = false;
     boolean counts = true;
     boolean recurs = false;
+    boolean hasMarker = false;
     boolean hasLoneWord = false;
     String previous = "";
     for (int c = 0; c < line.width(); c++) {
       String cell = line.cell(c);
       Kind own = kindOf(cell, syntax);
-      if (own == Kind.BLANK || own == Kind.MISSING) {
+      if (own == Kind.BLANK) {
         continue;
       }
       int column = c;
@@ -62,7 +65,9 @@ record CsvHeaderEvidence(
               .filter(kind -> kind != Kind.BLANK && kind != Kind.MISSING)
               .toList();
       boolean isTyped = 2 * kinds.stream().filter(Kind::isValue).count() > kinds.size();
-      if (own.isValue() && (kinds.isEmpty() || (isTyped && kinds.stream().anyMatch(own::isLike)))) {
+      if (own == Kind.MISSING) {
+        hasMarker |= isTyped;
+      } else if (own.isValue() && (kinds.isEmpty() || (isTyped && kinds.stream().anyMatch(own::isLike)))) {
         counts &= cell.matches("\\d{1,9}") && (values == 0 || follows(previous, cell));
         previous = cell;
         values++;
@@ -91,6 +96,7 @@ record CsvHeaderEvidence(
             && values >= COUNT_BEYOND_CHANCE
             && below.stream().limit(1).noneMatch(CsvHeaderEvidence::endsCounting),
         recurs,
+        hasMarker,
         hasLoneWord);
   }
 
@@ -121,12 +127,17 @@ record CsvHeaderEvidence(
     return numbersColumns || (names > 0 && !startsWithValue && !hasDateOrTruth);
   }
 
+  /** Whether nothing but its rising numbers speaks for a header. */
+  boolean isHeaderByCount() {
+    return numbersColumns && names == 0;
+  }
+
   boolean isRow() {
     return names == 0 && (hasDateOrTruth || (startsWithValue && !counts));
   }
 
   boolean isDoubtful() {
-    return !isHeader() && !isRow() && (hasValues() || recurs);
+    return !isHeader() && !isRow() && (hasValues() || recurs || hasMarker);
   }
 
   /** For the line below a header. */

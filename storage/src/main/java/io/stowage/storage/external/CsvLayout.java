@@ -39,12 +39,22 @@ record CsvLayout(
     return isWrittenByCopy ? ',' : syntax.delimiter();
   }
 
-  /** Whether the open row is an empty line. In a file of one column, a blank line is a NULL. */
+  /** COPY writes no marker of NULL unless it is told to, so its {@code NA} was a text. */
+  boolean mayHaveMarkers() {
+    return !isWrittenByCopy;
+  }
+
+  /**
+   * Whether the open row is an empty line. In a file of one column, a blank line is a NULL. In a
+   * line of the right shape, spaces are data.
+   */
   boolean passesOver(UnparsedCells cells, boolean hasQuotes) {
-    return width != 1
-        && !hasQuotes
-        && cells.openRowIsBlankFrom(0)
-        && !(keepsEmptyRows && cells.openWidth() == width);
+    if (width == 1 || hasQuotes) {
+      return false;
+    }
+    return cells.openWidth() == width
+        ? !keepsEmptyRows && cells.openRowIsEmpty()
+        : cells.openRowIsBlankFrom(0);
   }
 
   CsvLayout withRowsAfter(long bytes, long lines) {

@@ -157,16 +157,19 @@ final class CsvLayoutDetector {
       notes.add("there is no header");
       return withoutHeader(width);
     }
-    if (options.header().isEmpty() && evidence.isDoubtful()) {
+    // COPY writes no header unless it is asked to.
+    if (options.header().isEmpty()
+        && (evidence.isDoubtful() || (isOwnFile && evidence.isHeaderByCount()))) {
       throw error(
           rows.get(first),
           "it may be a header or a row, since it has values like those below it; use header => true or header => false");
     }
     if (options.header().isEmpty()
-        && !evidence.isHeader()
+        && (!evidence.isHeader() || evidence.isHeaderByCount())
         && declaredNamesIn(rows.get(first)) == 0) {
       notes.add(
-          "the first line is taken for the header, although the rows are text too; if it is a row, use header => false");
+          "the first line is taken for the header, although the rows are %s too; if it is a row, use header => false"
+              .formatted(evidence.isHeaderByCount() ? "numbers" : "text"));
     }
     return withHeader(first, evidence);
   }

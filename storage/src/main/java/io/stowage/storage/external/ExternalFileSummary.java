@@ -143,7 +143,7 @@ public record ExternalFileSummary(
             }
           }
           bytesPerRow[c] += bytes;
-          tallies.get(c).add(cells, c, width, layout.tellingDelimiter());
+          tallies.get(c).add(cells, c, width, layout);
         }
         if (total.isEmpty() && layout.doubtsTotals()) {
           total = noteOnTotal(cells, width, rows == 0);

@@ -109,6 +109,10 @@ final class UnparsedCells {
     return true;
   }
 
+  boolean openRowIsEmpty() {
+    return offsets[rowStart] == offsets[count];
+  }
+
   void endRow(long line) {
     if (rows == lines.length) {
       lines = Arrays.copyOf(lines, 2 * rows);

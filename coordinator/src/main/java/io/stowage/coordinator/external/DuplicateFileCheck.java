@@ -97,11 +97,9 @@ final class DuplicateFileCheck {
   }
 
   /** One download may have broken off, or the file may have grown between the two. */
-  private static boolean startAlike(
-      ObjectStore store, StoredObject one, StoredObject other) {
+  private static boolean startAlike(ObjectStore store, StoredObject one, StoredObject other) {
     long length = Math.min(one.size(), other.size());
-    Optional<Sample> start =
-        sampleOf(store, one, length);
+    Optional<Sample> start = sampleOf(store, one, length);
     return start.isPresent() && start.equals(sampleOf(store, other, length));
   }
 
@@ -115,9 +113,7 @@ final class DuplicateFileCheck {
       byte[] head = reader.read(0, end);
       byte[] tail = length == end ? new byte[0] : reader.read(length - end, end);
       return Optional.of(
-          new Sample(
-              length,
-              Hashing.murmur3_128().hashBytes(Bytes.concat(head, tail))));
+          new Sample(length, Hashing.murmur3_128().hashBytes(Bytes.concat(head, tail))));
     }
   }
 
@@ -128,7 +124,8 @@ final class DuplicateFileCheck {
             .noneMatch(format -> isEmptyAs(format, store, file));
   }
 
-  private static boolean isEmptyAs(ExternalFileFormat format, ObjectStore store, StoredObject file) {
+  private static boolean isEmptyAs(
+      ExternalFileFormat format, ObjectStore store, StoredObject file) {
     try {
       return ExternalFileSummary.read(store, file, format, 0).rows() == 0;
     } catch (StowageException e) {

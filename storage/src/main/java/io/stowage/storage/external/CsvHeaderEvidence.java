@@ -67,7 +67,8 @@ record CsvHeaderEvidence(
       boolean isTyped = 2 * kinds.stream().filter(Kind::isValue).count() > kinds.size();
       if (own == Kind.MISSING) {
         hasMarker |= isTyped;
-      } else if (own.isValue() && (kinds.isEmpty() || (isTyped && kinds.stream().anyMatch(own::isLike)))) {
+      } else if (own.isValue()
+          && (kinds.isEmpty() || (isTyped && kinds.stream().anyMatch(own::isLike)))) {
         counts &= cell.matches("\\d{1,9}") && (values == 0 || follows(previous, cell));
         previous = cell;
         values++;

@@ -130,7 +130,16 @@ final class ExternalFileLister {
 
   private static ForeignFolderCheck lookAbove(ObjectStore store, List<String> urls, int globFrom) {
     ForeignFolderCheck check = new ForeignFolderCheck();
-    check.lookInto(store, foldersAbove(store, urls, globFrom).toList());
+    List<String> folders = foldersAbove(store, urls, globFrom).toList();
+    try {
+      check.lookInto(store, folders);
+    } catch (StowageException e) {
+      // The user has named none of the paths that were looked at.
+      throw e.state() == SqlState.IO_ERROR
+          ? new StowageException(
+              e.state(), "could not read %s: %s".formatted(urls.getFirst(), e.getMessage()), e)
+          : e;
+    }
     return check;
   }
 

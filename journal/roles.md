@@ -17,6 +17,20 @@ Once `GRANT ... ON ALL TABLES IN SCHEMA public` stopped covering later tables, u
 
 **Wrong guess.** The kept rows of a dropped table were first compared with the table's version, in the belief that versions and jobs are numbered together. They are not, and a test showed the leak.
 
+## Logins from a directory
+All of this was reasoned. `DirectoryLoginTest` runs it against Debian's slapd.
+
+| Question | Choice | What lost, and why |
+|---|---|---|
+| Which names does the directory judge? | Unknown ones, and users that are marked as its own | Every name without a password would let a person called `finance` log in as that team. |
+| How are groups found? | One search at each login, before the user's bind | A periodic job would end access sooner, but needs a rule for a directory that is down, and a search for every user. |
+| How are guesses slowed? | By a limiter of its own | An address has one password checked at a time, so with one limiter `admin` would wait behind each login that waits for a slow directory. |
+| Which library? | UnboundID's, which is under the Apache license | The JDK's own takes its trusted authorities for `ldaps` only through a class name. |
+
+**Wrong guess.** The library's timeouts for connecting and for answers were trusted. With a paused server the TLS handshake waited for ever, so each socket is now closed after five seconds.
+
+The method of authentication tells a stranger whether a name is a local user's.
+
 ## What is left
 - `information_schema` has no `applicable_roles` or `enabled_roles`.
 - The limit on grants is not checked when default privileges add to them. The limit on the catalog's memory is.

@@ -6,7 +6,9 @@ import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Publication;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.DirectoryUser;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.RoleMembership;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -14,12 +16,14 @@ import io.stowage.model.external.Location;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
@@ -66,6 +70,7 @@ public final class AccessCommandExecutor {
     CatalogUser actor = accessControl.requireUser(job.submission().principal());
     switch (command) {
       case AccessCommand.CreateUser create -> create(actor, create, job);
+      case AccessCommand.AdmitUser(DirectoryUser user) -> admit(actor, user, job);
       case AccessCommand.ChangeMemberships change ->
           editRoles(job, editor -> editor.change(actor, change));
       case AccessCommand.ChangeDefaultPrivileges change ->
@@ -177,9 +182,38 @@ public final class AccessCommandExecutor {
     companions.noteCreated(user.name());
   }
 
+  /** The directory has no say over a local user or a team's role, whatever names it has. */
+  private void admit(CatalogUser actor, DirectoryUser user, JobRecord job) {
+    requireSuperuser(actor, "admit a user");
+    Function<List<String>, List<RoleMembership>> memberships =
+        roles ->
+            roles.stream()
+                .filter(accessControl.users::containsKey)
+                .map(role -> new RoleMembership(role, user.name(), false))
+                .toList();
+    List<RoleMembership> joined = memberships.apply(user.roles());
+    CatalogUser known = accessControl.users.get(user.name());
+    if (known == null && !joined.isEmpty()) {
+      create(
+          actor,
+          new AccessCommand.CreateUser(
+              user.name(), Optional.empty(), false, List.of(), false, false, true, joined),
+          job);
+    } else if (known != null && known.role().ldap()) {
+      List<RoleMembership> left = new ArrayList<>(memberships.apply(user.managedRoles()));
+      left.removeAll(joined);
+      editRoles(
+          job,
+          editor -> {
+            editor.change(actor, new AccessCommand.ChangeMemberships(left, true));
+            editor.change(actor, new AccessCommand.ChangeMemberships(joined, false));
+          });
+    }
+  }
+
   private void alter(CatalogUser actor, AccessCommand.AlterUser alter, JobRecord job) {
     if (!alter.name().equals(actor.name())
-        || alter.superuser().or(alter::noLogin).or(alter::noInherit).isPresent()
+        || alter.superuser().or(alter::noLogin).or(alter::noInherit).or(alter::ldap).isPresent()
         || !alter.limits().isEmpty()) {
       requireSuperuser(actor, "change more than their own password");
     }
@@ -193,7 +227,8 @@ public final class AccessCommandExecutor {
                 old.role()
                     .withAttributes(
                         alter.noLogin().orElse(old.role().noLogin()),
-                        alter.noInherit().orElse(old.role().noInherit())));
+                        alter.noInherit().orElse(old.role().noInherit()),
+                        alter.ldap().orElse(old.role().ldap())));
     editRoles(job, editor -> editor.put(changed));
   }
 
@@ -223,7 +258,7 @@ public final class AccessCommandExecutor {
         job.id(),
         create.limits(),
         false,
-        RoleState.NONE.withAttributes(create.noLogin(), create.noInherit()));
+        RoleState.NONE.withAttributes(create.noLogin(), create.noInherit(), create.ldap()));
   }
 
   private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {

@@ -61,9 +61,9 @@ public record CatalogUser(
     return new CatalogUser(name, newPassword, isSuperuser, since, limits, hasOwnSchema, role);
   }
 
-  /** The password with which the user may log in. */
-  public Optional<ScramVerifier> loginPassword() {
-    return password.filter(_ -> !role.noLogin());
+  public boolean canLogIn() {
+    return name.equals(BuiltInUsers.ADMIN)
+        || (!role.noLogin() && (role.ldap() || password.isPresent()));
   }
 
   public long limit(UserLimit limit) {

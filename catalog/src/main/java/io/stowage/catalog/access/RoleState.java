@@ -11,6 +11,7 @@ import java.util.Set;
  * What a user has as a role among others.
  *
  * @param noInherit whether it has its roles' rights only after SET ROLE
+ * @param ldap whether the directory checks its password, in place of any that it has here
  * @param memberships those of which it is the member
  * @param lastRevocation the latest job that has taken a role from it, directly or not
  * @param changedDefaults how its default privileges differ from a new user's
@@ -18,10 +19,11 @@ import java.util.Set;
 public record RoleState(
     boolean noLogin,
     boolean noInherit,
+    boolean ldap,
     List<RoleMembership> memberships,
     long lastRevocation,
     List<DefaultGrant> changedDefaults) {
-  static final RoleState NONE = new RoleState(false, false, List.of(), 0, List.of());
+  static final RoleState NONE = new RoleState(false, false, false, List.of(), 0, List.of());
 
   /** What the objects that it creates start with. */
   public Set<DefaultGrant> defaults() {
@@ -30,19 +32,20 @@ public record RoleState(
 
   RoleState withDefaults(Set<DefaultGrant> defaults) {
     return new RoleState(
-        noLogin, noInherit, memberships, lastRevocation, List.copyOf(toggled(defaults)));
+        noLogin, noInherit, ldap, memberships, lastRevocation, List.copyOf(toggled(defaults)));
   }
 
-  RoleState withAttributes(boolean newNoLogin, boolean newNoInherit) {
-    return new RoleState(newNoLogin, newNoInherit, memberships, lastRevocation, changedDefaults);
+  RoleState withAttributes(boolean newNoLogin, boolean newNoInherit, boolean newLdap) {
+    return new RoleState(
+        newNoLogin, newNoInherit, newLdap, memberships, lastRevocation, changedDefaults);
   }
 
   RoleState withMemberships(List<RoleMembership> others) {
-    return new RoleState(noLogin, noInherit, others, lastRevocation, changedDefaults);
+    return new RoleState(noLogin, noInherit, ldap, others, lastRevocation, changedDefaults);
   }
 
   RoleState revokedBy(long job) {
-    return new RoleState(noLogin, noInherit, memberships, job, changedDefaults);
+    return new RoleState(noLogin, noInherit, ldap, memberships, job, changedDefaults);
   }
 
   private static Set<DefaultGrant> toggled(Collection<DefaultGrant> grants) {

@@ -130,6 +130,12 @@ public final class StartNodeCommand extends CliSubcommand {
   @Option(names = "--sql-tls-optional", description = "Also take clients that do not use TLS.")
   boolean sqlTlsOptional;
 
+  @Option(
+      names = "--ldap",
+      paramLabel = "FILE",
+      description = "The settings of a directory whose users may log in at a coordinator.")
+  @Nullable Path ldap;
+
   // A port gives health checks, metrics, the console and the job API; neither gain nor cost was
   // measured. There is none by default because it tells anyone the node's health and metrics, and
   // is a second place to log in. Give one wherever the cluster is monitored, as deploy/stowage.conf
@@ -196,7 +202,8 @@ public final class StartNodeCommand extends CliSubcommand {
             new NodeLaunchSpec.SqlTls(
                 sqlHosts,
                 Optional.ofNullable(sqlCertificate).map(Path::toAbsolutePath),
-                sqlTlsOptional),
+                sqlTlsOptional,
+                Optional.ofNullable(ldap).map(Path::toAbsolutePath)),
             Optional.ofNullable(http),
             Optional.empty(),
             Optional.empty(),

@@ -187,7 +187,11 @@ public final class LocalClusterFolder {
                     Optional.of(entry.sqlPort())
                         .filter(port -> port != 0)
                         .map(NodeAddress::loopback),
-                    NodeLaunchSpec.SqlTls.DEFAULT,
+                    new NodeLaunchSpec.SqlTls(
+                        List.of(),
+                        Optional.empty(),
+                        false,
+                        Optional.of(root.resolve("ldap.conf")).filter(Files::exists)),
                     Optional.of(NodeAddress.loopback(entry.httpPort())),
                     Optional.of(guardedPorts()),
                     socketOf(entry),

@@ -10,6 +10,8 @@ import io.stowage.coordinator.node.CoordinatorStatistics;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.DirectoryLogin;
+import io.stowage.gateway.login.LdapDirectory;
 import io.stowage.gateway.login.LoginAccounts;
 import io.stowage.gateway.server.ConnectionLimits;
 import io.stowage.gateway.server.PostgresProtocolServer;
@@ -23,6 +25,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -33,6 +36,7 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
 
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) throws IOException {
     ClientTlsPolicy tls = clientTls(node, secrets);
+    Optional<LdapDirectory> directory = node.sqlTls().ldap().map(LdapDirectory::new);
     CoordinatorNode coordinator =
         CoordinatorNode.start(
             new CoordinatorConfig(
@@ -47,7 +51,11 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
                 Duration.ofSeconds(node.copyDeadlineSeconds()),
                 node.layoutBudgetPercent()));
     LoginAccounts accounts =
-        new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
+        new LoginAccounts(
+            secrets.adminPassword(),
+            secrets.clusterId(),
+            coordinator::accountOf,
+            directory.map(ldap -> new DirectoryLogin(ldap, coordinator::admit)));
     PostgresProtocolServer gateway =
         PostgresProtocolServer.start(
             node.sql().orElseThrow(),
@@ -78,7 +86,8 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
     return new ClientTlsPolicy(
         secrets.keyring(),
         new ClientTlsPolicy.Options(hosts, node.sqlTls().certificate(), node.sqlTls().optional()),
-        sql.isLoopback());
+        // The directory's users need TLS wherever they are.
+        sql.isLoopback() && node.sqlTls().ldap().isEmpty());
   }
 
   /** A coordinator serves the console and the job API beside its health and metrics. */

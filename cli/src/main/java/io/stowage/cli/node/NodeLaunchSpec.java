@@ -49,8 +49,10 @@ public record NodeLaunchSpec(
     int layoutBudgetPercent) {
 
   /** The options of {@code node} for a coordinator's clients. */
-  public record SqlTls(List<String> hosts, Optional<Path> certificate, boolean optional) {
-    public static final SqlTls DEFAULT = new SqlTls(List.of(), Optional.empty(), false);
+  public record SqlTls(
+      List<String> hosts, Optional<Path> certificate, boolean optional, Optional<Path> ldap) {
+    public static final SqlTls DEFAULT =
+        new SqlTls(List.of(), Optional.empty(), false, Optional.empty());
   }
 
   /** Tells a process of this release from one of another. */
@@ -93,6 +95,7 @@ public record NodeLaunchSpec(
         "sqlHosts=" + String.join(",", sqlTls.hosts()),
         "sqlCertificate=" + sqlTls.certificate().map(Path::toString).orElse(""),
         "sqlTlsOptional=" + sqlTls.optional(),
+        "ldap=" + sqlTls.ldap().map(Path::toString).orElse(""),
         "http=" + http.map(NodeAddress::toString).orElse(""),
         "guardedPorts=" + guardedPorts.map(Path::toString).orElse(""),
         "sqlSocket=" + sqlSocket.map(Path::toString).orElse(""),
@@ -123,7 +126,8 @@ public record NodeLaunchSpec(
         new SqlTls(
             Stream.of(value.apply("sqlHosts").split(",")).filter(not(String::isEmpty)).toList(),
             optionalPath(value.apply("sqlCertificate")),
-            Boolean.parseBoolean(value.apply("sqlTlsOptional"))),
+            Boolean.parseBoolean(value.apply("sqlTlsOptional")),
+            optionalPath(value.apply("ldap"))),
         optionalAddress(value.apply("http")),
         optionalPath(value.apply("guardedPorts")),
         optionalPath(value.apply("sqlSocket")),

@@ -24,6 +24,7 @@ import io.stowage.coordinator.repair.RepairSettings;
 import io.stowage.coordinator.repair.ReplicaMaintenance;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.model.access.DirectoryUser;
 import io.stowage.model.access.LoginAccount;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -147,6 +148,12 @@ public final class CoordinatorNode implements AutoCloseable {
   public Optional<LoginAccount> accountOf(String user) {
     requireUp();
     return logins.accountOf(user);
+  }
+
+  /** See {@link LoginAccountLookup#admit}. */
+  public LoginAccount admit(DirectoryUser user) {
+    requireUp();
+    return logins.admit(user, running.resultNow().jobs());
   }
 
   private void requireUp() {

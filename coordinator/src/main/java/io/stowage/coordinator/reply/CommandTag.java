@@ -81,7 +81,7 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
   private static String commandOf(AccessCommand accessCommand) {
     return switch (accessCommand) {
       case AccessCommand.CreateUser _ -> "CREATE ROLE";
-      case AccessCommand.AlterUser _ -> "ALTER ROLE";
+      case AccessCommand.AlterUser _, AccessCommand.AdmitUser _ -> "ALTER ROLE";
       case AccessCommand.ReplaceUser _ -> "CREATE ROLE";
       case AccessCommand.DropUser _ -> "DROP ROLE";
       case AccessCommand.CreateLocation _ -> "CREATE LOCATION";

@@ -9,7 +9,6 @@ import io.stowage.catalog.access.RoleGraph;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.reply.PoolUsage;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.limit.UserLimit;
 import io.stowage.model.scheduling.ResourcePool;
 import io.stowage.model.table.Field;
@@ -30,7 +29,7 @@ final class AccessSystemTables {
           List.of(
               text("name", CatalogUser::name),
               truth("superuser", CatalogUser::superuser),
-              truth("can_login", AccessSystemTables::canLogIn),
+              truth("can_login", CatalogUser::canLogIn),
               limit(UserLimit.MAX_SESSIONS),
               limit(UserLimit.MAX_JOB_KEYS),
               limit(UserLimit.MAX_TEMP_BYTES),
@@ -82,10 +81,6 @@ final class AccessSystemTables {
           (sources, _) -> sources.catalog().allGrants());
 
   private AccessSystemTables() {}
-
-  static boolean canLogIn(CatalogUser user) {
-    return user.loginPassword().isPresent() || user.name().equals(BuiltInUsers.ADMIN);
-  }
 
   /** NULL where there is none. */
   private static SystemTable.Attribute<CatalogUser> limit(UserLimit limit) {

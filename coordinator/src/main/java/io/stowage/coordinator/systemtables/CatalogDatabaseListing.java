@@ -127,7 +127,7 @@ public final class CatalogDatabaseListing implements DatabaseListing {
                     user.since(),
                     user.name(),
                     user.superuser(),
-                    AccessSystemTables.canLogIn(user),
+                    user.canLogIn(),
                     user.limit(UserLimit.MAX_SESSIONS) == UserLimit.UNLIMITED
                         ? -1
                         : user.limit(UserLimit.MAX_SESSIONS),

@@ -57,13 +57,16 @@ public final class JobApiEndpoints {
     String authorization = request.authorization().orElse("");
     if (isPostTo("/api/tokens", request)) {
       return WebResponse.json(
-          200, JobApiJson.token(authenticator.issueToken(authorization, request.client())));
+          200,
+          JobApiJson.token(
+              authenticator.issueToken(authorization, request.client(), request.encrypted())));
     }
     if (request.method().equals("DELETE") && request.path().equals("/api/tokens")) {
       authenticator.revokeToken(authorization);
       return WebResponse.json(200, "{}".getBytes(StandardCharsets.UTF_8));
     }
-    LoginAccount account = authenticator.authenticate(authorization, request.client());
+    LoginAccount account =
+        authenticator.authenticate(authorization, request.client(), request.encrypted());
     if (isPostTo("/api/jobs", request)) {
       return submit(request, account);
     }

@@ -14,6 +14,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Base64;
+import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
@@ -56,14 +57,14 @@ public final class HttpAuthenticator {
   }
 
   /** The account that an Authorization header proves, with either a password or a token. */
-  public LoginAccount authenticate(String authorization, InetAddress client) {
+  public LoginAccount authenticate(String authorization, InetAddress client, boolean isEncrypted) {
     Matcher token = BEARER.matcher(authorization);
-    return token.matches() ? checkToken(token) : checkPassword(authorization, client);
+    return token.matches() ? checkToken(token) : checkPassword(authorization, client, isEncrypted);
   }
 
   /** Issues a token. That takes a password, so that a stolen token cannot be renewed. */
-  public String issueToken(String authorization, InetAddress client) {
-    LoginAccount account = checkPassword(authorization, client);
+  public String issueToken(String authorization, InetAddress client, boolean isEncrypted) {
+    LoginAccount account = checkPassword(authorization, client, isEncrypted);
     String signed =
         "%s.%s.%s.%s"
             .formatted(
@@ -99,13 +100,19 @@ public final class HttpAuthenticator {
         "the token has expired or been revoked, or is not this coordinator's; log in again");
   }
 
-  private LoginAccount checkPassword(String authorization, InetAddress client) {
+  private LoginAccount checkPassword(
+      String authorization, InetAddress client, boolean isEncrypted) {
     String[] credentials = basicCredentials(authorization).split(":", 2);
     if (credentials.length != 2) {
       throw new StowageException(
           SqlState.INVALID_AUTHORIZATION, "send a user and a password, with Basic authentication");
     }
     LoginAccount account = accounts.of(credentials[0]);
+    Optional<DirectoryLogin> directory = accounts.directoryOf(account);
+    if (directory.isPresent()) {
+      DirectoryLogin.requireEncrypted(isEncrypted);
+      return directory.get().logIn(client, credentials[0], credentials[1]);
+    }
     accounts
         .passwordChecks()
         .check(client, credentials[0], () -> matches(account.password(), credentials[1]));

@@ -26,8 +26,19 @@ public final class LoginAccounts {
   private final PasswordCheckLimiter passwordChecks = new PasswordCheckLimiter();
   private final Function<String, Optional<LoginAccount>> created;
 
+  private final Optional<DirectoryLogin> directory;
+
   public LoginAccounts(
       String adminPassword, UUID cluster, Function<String, Optional<LoginAccount>> created) {
+    this(adminPassword, cluster, created, Optional.empty());
+  }
+
+  public LoginAccounts(
+      String adminPassword,
+      UUID cluster,
+      Function<String, Optional<LoginAccount>> created,
+      Optional<DirectoryLogin> directory) {
+    this.directory = directory;
     this.admin =
         new LoginAccount(UserIdentity.ADMIN, PasswordHashing.verifier(adminPassword), true, 0);
     this.cluster = cluster;
@@ -43,7 +54,13 @@ public final class LoginAccounts {
         ? admin
         : created
             .apply(user)
-            .orElseGet(() -> new LoginAccount(new UserIdentity(user, -1), decoy(user), false, 0));
+            .orElseGet(
+                () -> new LoginAccount(new UserIdentity(user, -1), decoy(user), false, 0, true));
+  }
+
+  /** The directory that checks this account's password. An unknown name may be a new user's. */
+  Optional<DirectoryLogin> directoryOf(LoginAccount account) {
+    return directory.filter(_ -> account.ldap());
   }
 
   /**

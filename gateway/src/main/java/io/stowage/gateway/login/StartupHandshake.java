@@ -1,5 +1,6 @@
 package io.stowage.gateway.login;
 
+import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.ClientSocket;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.model.access.LoginAccount;
@@ -72,6 +73,16 @@ public final class StartupHandshake {
       throw FrontendMessage.violation("it named no user");
     }
     LoginAccount account = accounts.of(user);
+    Optional<DirectoryLogin> directory = accounts.directoryOf(account);
+    if (directory.isPresent()) {
+      DirectoryLogin.requireEncrypted(shown.isPresent());
+      socket.out().login(BackendMessageWriter.AuthenticationStep.PASSWORD, "");
+      socket.out().flush();
+      LoginAccount admitted =
+          directory.get().logIn(socket.peer(), user, socket.in().credentials().string());
+      socket.out().login(BackendMessageWriter.AuthenticationStep.ACCEPTED, "");
+      return new StartupOutcome.Login(admitted, settings(parameters));
+    }
     ScramAuthenticator.authenticate(
         isRight -> accounts.passwordChecks().check(socket.peer(), user, isRight),
         account.password(),

@@ -41,6 +41,7 @@ public final class BackendMessageWriter {
   /** The steps of a login, with their codes. */
   public enum AuthenticationStep {
     ACCEPTED(0),
+    PASSWORD(3),
     MECHANISMS(10),
     CHALLENGE(11),
     PROOF(12);

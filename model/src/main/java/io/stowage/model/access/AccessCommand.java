@@ -24,6 +24,7 @@ public sealed interface AccessCommand {
       List<UserLimit.Setting> limits,
       boolean noLogin,
       boolean noInherit,
+      boolean ldap,
       List<RoleMembership> memberships)
       implements AccessCommand {
     public CreateUser(
@@ -31,7 +32,7 @@ public sealed interface AccessCommand {
         Optional<ScramVerifier> password,
         boolean superuser,
         List<UserLimit.Setting> limits) {
-      this(name, password, superuser, limits, false, false, List.of());
+      this(name, password, superuser, limits, false, false, false, List.of());
     }
   }
 
@@ -46,7 +47,8 @@ public sealed interface AccessCommand {
       Optional<Boolean> superuser,
       List<UserLimit.Setting> limits,
       Optional<Boolean> noLogin,
-      Optional<Boolean> noInherit)
+      Optional<Boolean> noInherit,
+      Optional<Boolean> ldap)
       implements AccessCommand {
     public AlterUser(
         String name,
@@ -54,9 +56,22 @@ public sealed interface AccessCommand {
         Optional<ScramVerifier> password,
         Optional<Boolean> superuser,
         List<UserLimit.Setting> limits) {
-      this(name, setsPassword, password, superuser, limits, Optional.empty(), Optional.empty());
+      this(
+          name,
+          setsPassword,
+          password,
+          superuser,
+          limits,
+          Optional.empty(),
+          Optional.empty(),
+          Optional.empty());
     }
   }
+
+  /**
+   * Creates a user of the directory at her first login, and gives her exactly her groups' roles.
+   */
+  record AdmitUser(DirectoryUser user) implements AccessCommand {}
 
   /** GRANT or REVOKE of roles. To revoke one that is {@code admin} takes only the admin option. */
   record ChangeMemberships(List<RoleMembership> memberships, boolean revoke)

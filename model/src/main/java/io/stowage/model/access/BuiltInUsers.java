@@ -11,5 +11,7 @@ public final class BuiltInUsers {
   /** As a grantee, every user. */
   public static final String PUBLIC = "public";
 
+  public static final int MAX_NAME_CHARS = 63;
+
   private BuiltInUsers() {}
 }

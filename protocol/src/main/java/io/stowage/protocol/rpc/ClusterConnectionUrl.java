@@ -21,9 +21,9 @@ public record ClusterConnectionUrl(URI uri) {
   }
 
   /**
-   * The password is never sent, whatever the listener asks for. Beyond loopback the login is bound
-   * to the TLS channel, so that only a server that knows the user can be at its other end. The
-   * URL's own parameters override both.
+   * The password is sent only to a server whose certificate the URL has verified in full, as a
+   * directory's users need. Beyond loopback the login is bound to the TLS channel, so that only a
+   * server that knows the user can be at its other end. The URL's own parameters override both.
    */
   public Properties jdbcProperties() {
     List<String> login =
@@ -33,13 +33,14 @@ public record ClusterConnectionUrl(URI uri) {
     settings.setProperty(
         "password",
         login.size() > 1 ? login.getLast() : System.getenv().getOrDefault("PGPASSWORD", ""));
-    settings.setProperty("requireAuth", "scram-sha-256");
     for (String parameter : Objects.requireNonNullElse(uri.getRawQuery(), "").split("&", -1)) {
       List<String> pair = List.of(parameter.split("=", 2));
       if (pair.size() == 2) {
         settings.setProperty(pair.getFirst(), URLDecoder.decode(pair.getLast(), UTF_8));
       }
     }
+    boolean isVerified = "verify-full".equals(settings.getProperty("sslmode"));
+    settings.putIfAbsent("requireAuth", isVerified ? "scram-sha-256,password" : "scram-sha-256");
     if (!settings.containsKey("sslmode") && !address().isLoopback()) {
       settings.setProperty("sslmode", "require");
       settings.putIfAbsent("channelBinding", "require");

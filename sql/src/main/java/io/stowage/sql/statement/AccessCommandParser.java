@@ -28,7 +28,6 @@ import java.util.stream.Stream;
 
 /** Parses the access commands: CREATE, ALTER and DROP USER, GRANT, REVOKE and CANCEL JOB. */
 final class AccessCommandParser {
-  private static final int MAX_NAME_CHARS = 63;
   private static final int MAX_PASSWORD_CHARS = 1024;
 
   /** These deny powers that nobody but a superuser has. Dumps name them. */
@@ -109,6 +108,7 @@ final class AccessCommandParser {
         given.limits(),
         given.noLogin().orElse(false),
         given.noInherit().orElse(false),
+        given.ldap().orElse(false),
         memberships);
   }
 
@@ -121,6 +121,7 @@ final class AccessCommandParser {
   private AccessCommand.AlterUser options(String name, BooleanSupplier acceptOther) {
     Optional<Boolean> noLogin = Optional.empty();
     Optional<Boolean> noInherit = Optional.empty();
+    Optional<Boolean> ldap = Optional.empty();
     boolean setsPassword = false;
     Optional<ScramVerifier> password = Optional.empty();
     Optional<Boolean> superuser = Optional.empty();
@@ -138,17 +139,19 @@ final class AccessCommandParser {
         noLogin = Optional.of(tokens.take().is("nologin"));
       } else if (noInherit.isEmpty() && tokens.peek().isOneOf(Set.of("inherit", "noinherit"))) {
         noInherit = Optional.of(tokens.take().is("noinherit"));
+      } else if (ldap.isEmpty() && tokens.peek().isOneOf(Set.of("ldap", "noldap"))) {
+        ldap = Optional.of(tokens.take().is("ldap"));
       } else if (tokens.peek().isOneOf(ATTRIBUTES_OF_ALL)) {
         tokens.take();
       } else if (!acceptOther.getAsBoolean()) {
         throw tokens
             .peek()
             .syntaxError(
-                "PASSWORD, CONNECTION LIMIT, [NO]SUPERUSER, [NO]LOGIN or [NO]INHERIT, once each");
+                "PASSWORD, CONNECTION LIMIT, [NO]SUPERUSER, [NO]LOGIN, [NO]INHERIT or [NO]LDAP, once each");
       }
     }
     return new AccessCommand.AlterUser(
-        name, setsPassword, password, superuser, limits, noLogin, noInherit);
+        name, setsPassword, password, superuser, limits, noLogin, noInherit, ldap);
   }
 
   private AccessCommand alterUser(String name) {
@@ -419,10 +422,10 @@ final class AccessCommandParser {
     if (name.isOneOf(Set.of("current_user", "session_user"))) {
       throw name.unsupported(name.value() + " in place of a name");
     }
-    if (name.value().length() > MAX_NAME_CHARS) {
+    if (name.value().length() > BuiltInUsers.MAX_NAME_CHARS) {
       throw name.error(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a user's name may have %d characters".formatted(MAX_NAME_CHARS));
+          "a user's name may have %d characters".formatted(BuiltInUsers.MAX_NAME_CHARS));
     }
     return name.value();
   }

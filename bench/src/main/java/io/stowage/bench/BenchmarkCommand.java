@@ -14,8 +14,10 @@ import io.stowage.bench.loading.LoadScalingCommand;
 import io.stowage.bench.multinight.MultiNightBenchmarkCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.scheduling.LateFaultCommand;
+import io.stowage.bench.scheduling.LongJobCommand;
 import io.stowage.bench.scheduling.SharesCommand;
 import io.stowage.bench.scheduling.SmallBesideLargeCommand;
+import io.stowage.bench.scheduling.UnevenFleetCommand;
 import io.stowage.bench.scoreboard.ScoreboardCommand;
 import io.stowage.bench.skew.SkewedKeyWorkload;
 import io.stowage.bench.tpcds.TpcdsWorkload;
@@ -38,6 +40,8 @@ import picocli.CommandLine.ScopeType;
       ScoreboardCommand.class,
       SmallBesideLargeCommand.class,
       LateFaultCommand.class,
+      UnevenFleetCommand.class,
+      LongJobCommand.class,
       FeaturesCommand.class,
       SharesCommand.class,
       MultiNightBenchmarkCommand.class,

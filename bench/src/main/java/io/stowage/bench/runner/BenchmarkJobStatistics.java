@@ -66,7 +66,7 @@ public record BenchmarkJobStatistics(
           percentile(sorted, 50), percentile(sorted, 99), percentile(sorted, 100));
     }
 
-    private static double percentile(double[] sorted, int percent) {
+    public static double percentile(double[] sorted, int percent) {
       return sorted.length == 0 ? 0 : sorted[Math.ceilDiv(sorted.length * percent, 100) - 1];
     }
   }

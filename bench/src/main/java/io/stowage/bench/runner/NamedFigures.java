@@ -19,6 +19,11 @@ public final class NamedFigures {
     return this;
   }
 
+  public NamedFigures addAll(NamedFigures others) {
+    values.putAll(others.values);
+    return this;
+  }
+
   @JsonValue
   public Map<String, Double> values() {
     return values;

@@ -51,14 +51,19 @@ record JoinChainJob(long rows) {
         .toList();
   }
 
-  private LongStream ids() {
+  LongStream ids() {
     return LongStream.range(0, rows).parallel();
+  }
+
+  /** The {@code next_id} of a row. */
+  long next(long id) {
+    return id * MULTIPLIER % rows;
   }
 
   private long last(long id) {
     long reached = id;
     for (int step = 0; step < POINTERS_FOLLOWED; step++) {
-      reached = reached * MULTIPLIER % rows;
+      reached = next(reached);
     }
     return reached;
   }

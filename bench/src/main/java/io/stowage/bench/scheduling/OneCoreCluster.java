@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -20,7 +21,7 @@ record OneCoreCluster(LocalClusterController.Status status, List<Integer> cores)
       LocalClusterController controller, OneCoreClusterOptions options, int coordinators)
       throws IOException {
     options.require(
-        options.workers > 0 && options.scale > 0, "--workers and --scale must be positive.");
+        options.workers > 0 && options.workersPerCore > 0 && options.scale > 0, "--workers, --workers-per-core and --scale must be positive.");
     List<Integer> cores = options.noPin ? List.of() : chooseCores(options);
     controller.start(
         List.of(
@@ -36,20 +37,32 @@ record OneCoreCluster(LocalClusterController.Status status, List<Integer> cores)
   /** Takes every other core if there are enough, since neighbours often share their hardware. */
   private static List<Integer> chooseCores(OneCoreClusterOptions options) throws IOException {
     List<Integer> allowed = CoreAffinity.allowedCores().reversed();
+    int needed = Math.ceilDiv(options.workers, options.workersPerCore);
     options.require(
-        allowed.size() >= options.workers, "Each worker needs a core, unless --no-pin is given.");
-    int step = allowed.size() >= 2 * options.workers ? 2 : 1;
+        allowed.size() >= needed, "Each worker needs a core, unless --no-pin is given.");
+    int step = allowed.size() >= 2 * needed ? 2 : 1;
     return IntStream.range(0, options.workers)
-        .mapToObj(worker -> allowed.get(worker * step))
+        .mapToObj(worker -> allowed.get(worker / options.workersPerCore * step))
         .toList();
   }
 
   /** Call this after the warm-up, which is quicker while the compilers have cores of their own. */
   void pinWorkers() throws IOException {
+    pinWorkers(_ -> true);
+  }
+
+  void pinWorkers(Predicate<LocalClusterController.Node> chosen) throws IOException {
     List<LocalClusterController.Node> workers = nodes("worker");
     for (int worker = 0; worker < cores.size(); worker++) {
-      CoreAffinity.pin(workers.get(worker).pid(), cores.get(worker).toString());
+      if (chosen.test(workers.get(worker))) {
+ CoreAffinity.pin(workers.get(worker).pid(), cores.get(worker).toString());
+}
     }
+  }
+
+  /** This cluster after some of its nodes have been started again. */
+  OneCoreCluster withCurrentProcesses(LocalClusterController controller) throws IOException {
+    return new OneCoreCluster(controller.status(), cores);
   }
 
   List<LocalClusterController.Node> nodes(String role) {

@@ -106,12 +106,11 @@ public final class SmallBesideLargeCommand implements Callable<Integer> {
       OneCoreCluster cluster, StowageSystemUnderTest admin, SimulatedUsers users)
       throws InterruptedException, SQLException {
     options.progress("Small jobs alone");
-    long lastEarlierJob = admin.number("SELECT max(id) FROM system.jobs");
+    ClusterJobTotals totals = ClusterJobTotals.fromNow(admin);
     double cpuBefore = ProcessCpuTime.seconds(cluster.processes());
     Percentiles alone = percentiles(sendSmallJobs(users));
     double cpuSeconds = ProcessCpuTime.seconds(cluster.processes()) - cpuBefore;
-    long bytes =
-        admin.number("SELECT sum(wire_bytes) FROM system.jobs WHERE id > " + lastEarlierJob);
+    double megabytes = totals.exchangedMegabytes();
 
     options.progress("Small jobs beside %d long ones".formatted(largeJobs));
     Queue<Double> largeSeconds = new ConcurrentLinkedQueue<>();
@@ -119,7 +118,7 @@ public final class SmallBesideLargeCommand implements Callable<Integer> {
     return new NamedFigures()
         .add("p99_ratio", beside.p99() / alone.p99())
         .add("cpu_ms_per_job", 1e3 * cpuSeconds / jobs)
-        .add("mb_per_job", bytes / 1e6 / jobs)
+        .add("mb_per_job", megabytes / jobs)
         .add("alone_p50_ms", 1e3 * alone.p50())
         .add("alone_p99_ms", 1e3 * alone.p99())
         .add("beside_p50_ms", 1e3 * beside.p50())

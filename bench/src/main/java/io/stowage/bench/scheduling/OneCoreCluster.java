@@ -21,7 +21,8 @@ record OneCoreCluster(LocalClusterController.Status status, List<Integer> cores)
       LocalClusterController controller, OneCoreClusterOptions options, int coordinators)
       throws IOException {
     options.require(
-        options.workers > 0 && options.workersPerCore > 0 && options.scale > 0, "--workers, --workers-per-core and --scale must be positive.");
+        options.workers > 0 && options.workersPerCore > 0 && options.scale > 0,
+        "--workers, --workers-per-core and --scale must be positive.");
     List<Integer> cores = options.noPin ? List.of() : chooseCores(options);
     controller.start(
         List.of(
@@ -55,8 +56,8 @@ record OneCoreCluster(LocalClusterController.Status status, List<Integer> cores)
     List<LocalClusterController.Node> workers = nodes("worker");
     for (int worker = 0; worker < cores.size(); worker++) {
       if (chosen.test(workers.get(worker))) {
- CoreAffinity.pin(workers.get(worker).pid(), cores.get(worker).toString());
-}
+        CoreAffinity.pin(workers.get(worker).pid(), cores.get(worker).toString());
+      }
     }
   }
 

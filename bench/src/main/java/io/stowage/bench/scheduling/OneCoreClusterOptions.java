@@ -24,7 +24,10 @@ final class OneCoreClusterOptions {
   @Option(names = "--workers", paramLabel = "N", description = "Workers, of one core each.")
   int workers = 4;
 
-  @Option(names = "--workers-per-core", paramLabel = "N", description = "Workers that share a core.")
+  @Option(
+      names = "--workers-per-core",
+      paramLabel = "N",
+      description = "Workers that share a core.")
   int workersPerCore = 1;
 
   @Option(names = "--worker-memory", paramLabel = "SIZE", description = "Memory of each.")

@@ -31,7 +31,8 @@ import picocli.CommandLine.Option;
  */
 @Command(
     name = "uneven-fleet",
-    description = "Times wide and small jobs while a few workers are slow, and while workers pause.",
+    description =
+        "Times wide and small jobs while a few workers are slow, and while workers pause.",
     showDefaultValues = true)
 public final class UnevenFleetCommand implements Callable<Integer> {
   private static final int WIDE_USERS = 2;

@@ -14,7 +14,8 @@ record ScoreboardLine(
     String name, List<BenchmarkInvocation> commands, Function<List<JsonNode>, NamedFigures> row) {
   private static final String ALL_CORES =
       " --workers=8 --worker-cores=4 --worker-memory=6g --layout-budget=0 --concurrency=16";
-  private static final String SHARED_CORES = " --workers=48 --workers-per-core=2 --worker-memory=800m --every=20 --pause=10";
+  private static final String SHARED_CORES =
+      " --workers=48 --workers-per-core=2 --worker-memory=800m --every=20 --pause=10";
   private static final String BESIDE_DUCKDB = " --contestants=aware,duckdb --rounds=1";
   private static final String ONE_CORE_EACH =
       "night --scale=0.5 --jobs=80 --warmup=120 --worker-cores=1 --worker-memory=600m --layout-budget=0 --own-network";
@@ -50,8 +51,15 @@ record ScoreboardLine(
               "late-fault",
               ScoreboardRows::asReported,
               "late-fault --scale=1 --workers=4 --worker-memory=2g"),
- of("uneven-fleet", ScoreboardRows::asReported, "uneven-fleet --scale=1 --seconds=60 --warmup-seconds=240" + SHARED_CORES),
- of("long-job", ScoreboardRows::asReported, "long-job --scale=3 --seconds=600 --repeats=1 --faults=kills,pauses,restarts" + SHARED_CORES));
+          of(
+              "uneven-fleet",
+              ScoreboardRows::asReported,
+              "uneven-fleet --scale=1 --seconds=60 --warmup-seconds=240" + SHARED_CORES),
+          of(
+              "long-job",
+              ScoreboardRows::asReported,
+              "long-job --scale=3 --seconds=600 --repeats=1 --faults=kills,pauses,restarts"
+                  + SHARED_CORES));
 
   private static ScoreboardLine of(
       String name, Function<List<JsonNode>, NamedFigures> row, String... commands) {

@@ -1,5 +1,6 @@
 package io.stowage.cli;
 
+import io.stowage.cli.command.CordonWorkersCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.cli.client.SqlErrorClassifier;
@@ -64,6 +65,8 @@ public final class StowageMain {
           StartNodeCommand.class,
           ClusterCopyCommand.BackUp.class,
           ClusterCopyCommand.Restore.class,
+          CordonWorkersCommand.Cordon.class,
+          CordonWorkersCommand.Uncordon.class,
           DrainWorkerCommand.class,
           UpgradeClusterCommand.class,
           CatalogBackupRestoreCommand.class,

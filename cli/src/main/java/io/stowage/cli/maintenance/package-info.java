@@ -1,5 +1,5 @@
 /**
- * Maintenance operations that take the cluster some time: draining a worker, and rotating
+ * Maintenance operations that take the cluster some time: cordoning or draining workers, and rotating
  * certificates.
  */
 @NullMarked

@@ -38,6 +38,8 @@ public final class ClusterMembership implements AutoCloseable {
       new PeriodicTask("refreshing the topology", this::refreshTopology);
   private final PeriodicTask failureDetection =
       new PeriodicTask("declaring nodes dead", this::detectFailures);
+  private final PeriodicTask silenceDetection = new PeriodicTask("finding silent workers", this::judgeSilence);
+  private final RpcTransport transport;
   private volatile Optional<String> catalogFailure = Optional.empty();
 
   public ClusterMembership(
@@ -46,6 +48,7 @@ public final class ClusterMembership implements AutoCloseable {
       String name,
       String machine,
       Consumer<CatalogOrigin> onJoining) {
+    this.transport = transport;
     String process = UUID.randomUUID().toString();
     AtomicInteger registrations = new AtomicInteger();
     view =
@@ -79,6 +82,7 @@ public final class ClusterMembership implements AutoCloseable {
     topologyRefresher.start();
     registered.join();
     failureDetection.start();
+    silenceDetection.start();
   }
 
   /**
@@ -128,6 +132,13 @@ public final class ClusterMembership implements AutoCloseable {
     return TICK;
   }
 
+  /** A worker is not blamed for heartbeats that have arrived, and that have yet to be read. */
+  private Duration judgeSilence() {
+    transport.caughtUp().join();
+    membershipService.judgeSilence();
+    return WorkerHealthTracker.TICK;
+  }
+
   private Duration detectFailures() {
     loadMonitor().probeUnreachable(workers);
     membershipService.declareSilentNodesDead(Thread::startVirtualThread);
@@ -140,6 +151,7 @@ public final class ClusterMembership implements AutoCloseable {
         new StowageException(SqlState.ADMIN_SHUTDOWN, "the coordinator is stopping"));
     topologyRefresher.close();
     failureDetection.close();
+    silenceDetection.close();
     workers.close();
   }
 }

@@ -69,6 +69,11 @@ public final class MembershipService implements CoordinatorApi {
     loadMonitor.retain(view.topology());
   }
 
+  /** Decides which workers are silent. Call it at every {@link WorkerHealthTracker#TICK}. */
+  void judgeSilence() {
+    loadMonitor.healthTracker().tick(view.topology(), loadMonitor::networkMayDelay);
+  }
+
   WorkerLoadMonitor loadMonitor() {
     return loadMonitor;
   }
@@ -139,7 +144,7 @@ public final class MembershipService implements CoordinatorApi {
         catalog.call(
             new MembershipCatalogCommand.ReportInventory(
                 member.worker(), member.incarnation(), files, range.from(), range.before()));
-    view.refresh();
+    loadMonitor.healthTracker().noteRegistrations(view.refresh());
     return status(
         worker.state() != WorkerState.DEAD && worker.incarnation() == member.incarnation());
   }
@@ -147,6 +152,9 @@ public final class MembershipService implements CoordinatorApi {
   @Override
   public MembershipStatus heartbeat(WorkerIncarnation member, List<Long> reached, WorkerLoad load) {
     loadMonitor.report(member.worker(), load);
+    if (member.origin().equals(view.origin())) {
+      loadMonitor.healthTracker().heard(member.worker(), member.incarnation(), load.cordon());
+    }
     Duration now = clock.get();
     tracker.heard(member.incarnation(), now);
     reached.forEach(coordinator -> tracker.heard(coordinator, now));

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.protocol.link.WorkerHealth;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
@@ -15,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** Keeps the load that workers report in their heartbeats. Safe for many threads. */
+/** Keeps the workers' load and health, as their heartbeats show them. Safe for many threads. */
 public final class WorkerLoadMonitor implements ClusterLoad {
   /** A worker waits for its peers' links too, so a busy tenth of the cluster can delay any. */
   private static final int WORKERS_FOR_EACH_BUSY_ONE = 10;
@@ -28,6 +29,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   private final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
   private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
   private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
+  private final WorkerHealthTracker health = new WorkerHealthTracker();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
 
@@ -57,6 +59,24 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     saturated.retainAll(loads.keySet());
     busy.retainAll(loads.keySet());
     unreachable.retain(topology::serves);
+  }
+
+  WorkerHealthTracker healthTracker() {
+    return health;
+  }
+
+  public WorkerHealth health(WorkerId worker) {
+    return health.healthOf(worker);
+  }
+
+  @Override
+  public boolean isSilent(WorkerId worker) {
+    return health(worker).silent();
+  }
+
+  @Override
+  public boolean isCordoned(WorkerId worker) {
+    return health(worker).isCordoned();
   }
 
   public NetworkLinkLoad link(WorkerId worker) {

@@ -68,7 +68,8 @@ final class ActivitySystemTables {
               measurement("link_pressure", row -> row.load().link(row.id()).pressure()),
               bigint(
                   "sent_bytes_per_second", row -> (long) row.load().sentBytesPerSecond(row.id())),
-              nullableText("disk_error", row -> row.load().activity(row.id()).diskError())),
+              nullableText("disk_error", row -> row.load().activity(row.id()).diskError()),
+ text("health", row -> row.load().health(row.id()).label())),
           (sources, _) ->
               sources.activity().view().topology().up().stream()
                   .map(

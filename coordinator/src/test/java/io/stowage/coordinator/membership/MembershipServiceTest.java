@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.protocol.link.CordonState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -94,6 +95,81 @@ class MembershipServiceTest {
 
   private List<Boolean> serving() {
     return workers.stream().map(member -> catalog.topology().serves(member.worker())).toList();
+  }
+
+  /** Lets {@code a} tick for so long, while these workers send it their heartbeats. */
+  private void tick(int seconds, List<WorkerIncarnation> beating) {
+    a.refreshTopology();
+    for (int i = 0; i < seconds; i++) {
+      beat(a, beating);
+      IntStream.range(0, 4).forEach(_ -> a.judgeSilence());
+    }
+  }
+
+  private List<String> health() {
+    return workers.stream().map(member -> a.loadMonitor().health(member.worker()).label()).toList();
+  }
+
+  private void announce(WorkerIncarnation member, CordonState cordon) {
+    a.heartbeat(member, List.of(), WorkerLoad.IDLE.with(cordon));
+  }
+
+  @Test
+  void aWorkerIsSilentWhileItsHeartbeatIsOverdueAndTheCatalogHearsNothingOfIt() {
+    long version = catalog.topology().version();
+    tick(1, workers);
+    tick(1, workers.subList(0, 2));
+    assertThat(health()).containsOnly("responsive");
+    tick(1, workers.subList(0, 2));
+    assertThat(health()).containsExactly("responsive", "responsive", "silent");
+    assertThat(a.loadMonitor().isSilent(workers.get(2).worker())).isTrue();
+    beat(a, workers);
+    assertThat(health()).containsOnly("responsive");
+    assertThat(catalog.topology().version()).isEqualTo(version);
+  }
+
+  @Test
+  void nobodyIsSilentWhileMostAreOverdue() {
+    tick(4, workers.subList(0, 1));
+    assertThat(health()).containsOnly("responsive");
+  }
+
+  @Test
+  void aWorkerThatOnlyOtherCoordinatorsHearIsNotSilentForEver() {
+    tick(13, workers.subList(0, 2));
+    assertThat(health()).containsOnly("responsive");
+  }
+
+  @Test
+  void aRestartEndsASilenceAtOnce() {
+    tick(3, workers.subList(0, 2));
+    join(2);
+    assertThat(health()).containsOnly("responsive");
+  }
+
+  @Test
+  void aLateHeartbeatDoesNotUndoAChangeOfTheCordon() {
+    CordonState cordoned = CordonState.NONE.changedTo(CordonState.Kind.CORDONED);
+    announce(workers.getFirst(), cordoned);
+    beat(a, workers);
+    assertThat(health()).containsExactly("cordoned", "responsive", "responsive");
+    announce(workers.getFirst(), cordoned.changedTo(CordonState.Kind.NONE));
+    announce(workers.getFirst(), cordoned);
+    assertThat(health()).containsOnly("responsive");
+  }
+
+  @Test
+  void anAnnouncedStopIsRememberedUntilTheNextProcessRegisters() {
+    WorkerIncarnation stopped = workers.get(2);
+    CordonState stopping = CordonState.NONE.changedTo(CordonState.Kind.STOPPING);
+    announce(stopped, stopping);
+    pass(8, List.of(a, b), () -> beat(a, workers.subList(0, 2)));
+    tick(1, workers.subList(0, 2));
+    assertThat(serving()).containsExactly(true, true, false);
+    assertThat(a.loadMonitor().isCordoned(stopped.worker())).isTrue();
+    join(2);
+    announce(stopped, stopping);
+    assertThat(health()).containsOnly("responsive");
   }
 
   @Test

@@ -17,11 +17,17 @@ public record WorkerLoad(
     boolean computing,
     boolean transferring,
     List<Long> copying,
-    WorkerActivity activity) {
+    WorkerActivity activity,
+ CordonState cordon) {
   public static final WorkerLoad IDLE = of(NetworkLinkLoad.IDLE);
 
   public WorkerLoad {
     copying = List.copyOf(copying);
+  }
+
+  /** The load of a worker that is not cordoned. */
+  public WorkerLoad(NetworkLinkLoad link, double tasksPerCore, boolean computing, boolean transferring, List<Long> copying, WorkerActivity activity) {
+    this(link, tasksPerCore, computing, transferring, copying, activity, CordonState.NONE);
   }
 
   /** A load without the figures that are only shown to people. */
@@ -32,6 +38,10 @@ public record WorkerLoad(
       boolean transferring,
       List<Long> copying) {
     this(link, tasksPerCore, computing, transferring, copying, WorkerActivity.NONE);
+  }
+
+  public WorkerLoad with(CordonState state) {
+    return new WorkerLoad(link, tasksPerCore, computing, transferring, copying, activity, state);
   }
 
   /** The load of a worker that has no tasks. */

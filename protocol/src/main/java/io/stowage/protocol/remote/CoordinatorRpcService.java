@@ -43,7 +43,7 @@ public final class CoordinatorRpcService {
                             it.getComputing(),
                             it.getTransferring(),
                             it.getCopyingList(),
-                            ActivityMessageCodec.decode(it.getActivity())))))
+                            ActivityMessageCodec.decode(it.getActivity()), MembershipMessageCodec.decode(it.getCordon())))))
         .answers(
             CoordinatorRpcMethods.FIND_GARBAGE,
             it ->

@@ -1,5 +1,6 @@
 package io.stowage.protocol.wire;
 
+import io.stowage.protocol.link.CordonState;
 import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
@@ -79,6 +80,25 @@ public final class MembershipMessageCodec {
   public static WorkerIncarnation decode(MembershipProto.WorkerIncarnation message) {
     return new WorkerIncarnation(
         new WorkerId(message.getWorker()), message.getIncarnation(), decode(message.getOrigin()));
+  }
+
+  public static MembershipProto.CordonState encode(CordonState cordon) {
+    return MembershipProto.CordonState.newBuilder()
+        .setKind(switch (cordon.kind()) {
+          case NONE -> MembershipProto.CordonState.Kind.NONE;
+          case CORDONED -> MembershipProto.CordonState.Kind.CORDONED;
+          case STOPPING -> MembershipProto.CordonState.Kind.STOPPING;
+        })
+        .setVersion(cordon.version())
+        .build();
+  }
+
+  public static CordonState decode(MembershipProto.CordonState message) {
+    return new CordonState(switch (message.getKind()) {
+          case NONE, UNRECOGNIZED -> CordonState.Kind.NONE;
+          case CORDONED -> CordonState.Kind.CORDONED;
+          case STOPPING -> CordonState.Kind.STOPPING;
+        }, message.getVersion());
   }
 
   public static MembershipProto.FilesAsOf encode(

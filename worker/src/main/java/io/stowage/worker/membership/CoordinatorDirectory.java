@@ -96,6 +96,24 @@ public final class CoordinatorDirectory {
     known = Stream.concat(seeds.stream(), listed.stream()).distinct().toList();
   }
 
+  /** Whether some coordinator has answered the last call to it. */
+  public boolean anyAnswers() {
+    return !unresponsive.containsAll(known);
+  }
+
+  /**
+   * Sends every coordinator a heartbeat, waits for them all, and returns whether any answered. It
+   * does not ask the catalog for others, which could hold up the stop of a whole cluster.
+   */
+  public boolean announce(WorkerIncarnation member, WorkerLoad load, Executor threads) {
+    List<CompletableFuture<Boolean>> answers =
+        known.stream()
+            .map(address -> CompletableFuture.supplyAsync(() -> dial.apply(address).heartbeat(member, List.of(), load), threads)
+                        .handle((_, failure) -> failure == null))
+            .toList();
+    return answers.stream().map(CompletableFuture::join).toList().contains(true);
+  }
+
   /** Sends every coordinator a heartbeat, each on its own, so that none delays another's. */
   public void sendHeartbeats(
       WorkerIncarnation member,

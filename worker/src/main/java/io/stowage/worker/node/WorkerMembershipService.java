@@ -1,5 +1,7 @@
 package io.stowage.worker.node;
 
+import io.stowage.worker.membership.WorkerCordon;
+import io.stowage.protocol.link.CordonState;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
@@ -30,7 +32,7 @@ import java.util.function.Supplier;
  * Runs the background threads that keep a worker in the cluster: one registers it and collects
  * garbage, and the others send heartbeats.
  */
-public final class WorkerMembershipService implements AutoCloseable {
+public final class WorkerMembershipService implements WorkerCordon.Audience, AutoCloseable {
   private final WorkerConfig config;
   private final WorkerFileInventory inventory;
   private final PeerAddressCache peers;
@@ -46,6 +48,7 @@ public final class WorkerMembershipService implements AutoCloseable {
   private final PeriodicTask membershipRoutine =
       new PeriodicTask("membership", () -> membership.join().step());
   private final PeriodicTask heartbeatRoutine = new PeriodicTask("heartbeat", this::sendHeartbeats);
+  private volatile WorkerLoad lastLoad = WorkerLoad.IDLE;
 
   /**
    * A production worker needs platform {@code threads}. Virtual threads would queue behind its
@@ -117,10 +120,28 @@ public final class WorkerMembershipService implements AutoCloseable {
             member ->
                 coordinators.sendHeartbeats(
                     member,
-                    load.get(),
+                    measureLoad(),
                     heartbeatThreads,
                     status -> onHeartbeatReply(member, status)));
     return CoordinatorApi.HEARTBEAT;
+  }
+
+  private WorkerLoad measureLoad() {
+    lastLoad = load.get();
+    return lastLoad;
+  }
+
+  /** It repeats the last load, since measuring again so soon would find tasks stalled. */
+  @Override
+  public boolean announce(CordonState state) {
+    return membership.join().member()
+        .filter(member -> coordinators.announce(member, lastLoad.with(state), heartbeatThreads))
+        .isPresent();
+  }
+
+  @Override
+  public boolean isListening() {
+    return coordinators.anyAnswers();
   }
 
   private void onHeartbeatReply(WorkerIncarnation member, CoordinatorApi.MembershipStatus status) {

@@ -1,5 +1,7 @@
 package io.stowage.worker.node;
 
+import io.stowage.protocol.remote.WorkerCordonRpc;
+import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.remote.BackupTransferRpc;
@@ -42,6 +44,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerRpcClientPool peers;
   private final Worker worker;
   private final WorkerMembershipService membershipService;
+  private final WorkerCordon cordon;
   private final NodeAddress address;
 
   private WorkerNode(
@@ -78,16 +81,18 @@ public final class WorkerNode implements AutoCloseable {
             WorkerFileInventory.of(worker.store(), worker::verify),
             () -> {
               pauses.heartbeat();
-              return worker.currentLoad();
+              return worker.currentLoad().with(cordon().state());
             },
-            book,
+ book,
             Thread.ofPlatform().daemon(false));
+    cordon = new WorkerCordon(membershipService, () -> worker.currentLoad().tasksPerCore() > 0);
     worker.store().whileSyncing(membershipService.witnessed()::noteFile);
     NodeAddress bound =
         transport.serve(
             config.listen(),
             WorkerRpcService.of(id, worker, book, this::awaitAdmission),
-            BackupTransferRpc.serve(id, new BackupTransfers(worker.store())));
+            BackupTransferRpc.serve(id, new BackupTransfers(worker.store())),
+ WorkerCordonRpc.serve(id, cordon));
     NodeAddress advertised = config.advertise();
     address =
         advertised.port() == 0 ? new NodeAddress(advertised.host(), bound.port()) : advertised;
@@ -118,6 +123,10 @@ public final class WorkerNode implements AutoCloseable {
   /** Whether it has reported its inventory, and has not been declared dead since. */
   public boolean isUp() {
     return membershipService.admitted().isDone();
+  }
+
+  public WorkerCordon cordon() {
+    return cordon;
   }
 
   public WorkerLoad load() {

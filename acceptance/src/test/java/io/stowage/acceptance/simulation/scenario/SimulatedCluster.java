@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation.scenario;
 
+import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulatedDisk;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
@@ -64,6 +65,7 @@ final class SimulatedCluster {
   private final Map<String, SimulatedDisk> coordinatorDisks = new TreeMap<>();
   private final Map<WorkerId, SimulatedProcess> workers = new TreeMap<>();
 
+  private final Map<WorkerId, WorkerCordon> cordons = new TreeMap<>();
   private final ComputedCopyMode computedCopies;
   private final List<WorkerNode> startedWorkers = new ArrayList<>();
 
@@ -132,7 +134,21 @@ final class SimulatedCluster {
               computedCopies,
               () -> 0);
       workers.put(host.id(), process);
-      process.start(() -> startedWorkers.add(WorkerNode.start(config)));
+      cordons.remove(host.id());
+      process.start(
+          () -> {
+            WorkerNode node = WorkerNode.start(config);
+            startedWorkers.add(node);
+            cordons.put(host.id(), node.cordon());
+          });
+    }
+  }
+
+  /** Acts on a worker's cordon in its own process. Does nothing unless the worker has started. */
+  void withCordon(WorkerHost host, Consumer<WorkerCordon> action) {
+    WorkerCordon cordon = cordons.get(host.id());
+    if (cordon != null) {
+      worker(host).ifPresent(process -> process.start(() -> action.accept(cordon)));
     }
   }
 

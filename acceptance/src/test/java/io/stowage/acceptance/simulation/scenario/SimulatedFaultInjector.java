@@ -65,6 +65,10 @@ final class SimulatedFaultInjector {
                 new Fault("bit flipped", this::flipBits),
                 new Fault("disk full", () -> anyHost().disk().fill(aWhile())),
                 new Fault("worker drained or let back", this::drain),
+                new Fault("worker paused briefly", this::pauseBriefly),
+                new Fault("heartbeats to one coordinator lost", this::raiseFalseAlarm),
+                new Fault("worker cordoned", this::cordon),
+                new Fault("worker stopped in order", this::stopInOrder),
                 new Fault("machine destroyed", this::destroy))
             .filter(_ -> simulation.chance(0.5))
             .toList();
@@ -107,6 +111,33 @@ final class SimulatedFaultInjector {
           if (!destroyed.contains(host.machine())) {
             cluster.startWorker(host);
           }
+        });
+  }
+
+  /** Mostly for long enough to be silent, and not to be declared dead. */
+  private void pauseBriefly() {
+    Duration time = simulation.between(Duration.ofSeconds(1), Duration.ofSeconds(6));
+    cluster.worker(anyHost()).ifPresent(process -> process.pause(time));
+  }
+
+  /** One coordinator takes a worker for silent, which goes on working for the others. */
+  private void raiseFalseAlarm() {
+    cluster.network.cut(anyHost().id().name(), anyCoordinator().name(), aWhile());
+  }
+
+  private void cordon() {
+    SimulatedCluster.WorkerHost host = anyHost();
+    cluster.withCordon(host, cordon -> cordon.setCordoned(true));
+    simulation.after(aWhile(), () -> cluster.withCordon(host, cordon -> cordon.setCordoned(false)));
+  }
+
+  private void stopInOrder() {
+    SimulatedCluster.WorkerHost host = anyHost();
+    cluster.withCordon(
+        host,
+        cordon -> {
+          cordon.prepareToStop();
+          simulation.after(Duration.ZERO, () -> stop(host, _ -> {}));
         });
   }
 

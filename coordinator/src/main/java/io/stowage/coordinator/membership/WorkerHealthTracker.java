@@ -1,0 +1,99 @@
+package io.stowage.coordinator.membership;
+
+import java.util.HashSet;
+import java.util.Set;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.CordonState;
+import io.stowage.protocol.link.WorkerHealth;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+
+/**
+ * Judges each worker's health from its heartbeats, at no cost to the catalog. Reading never blocks.
+ *
+ * <p>Say that a worker sends a heartbeat at 0 s and pauses at 0.5 s. The next one is a second
+ * overdue at 2 s, and the worker is then silent. If it resumes at 5 s, its first heartbeat makes it
+ * responsive again, with all that it had. Otherwise {@link FailureDetector} has it declared dead.
+ *
+ * <p>Time is counted in ticks, so a pause of this coordinator counts as one tick however long it
+ * lasts. If most workers are overdue at once, the fault is more likely here, and none is silent.
+ */
+final class WorkerHealthTracker {
+  static final Duration TICK = Duration.ofMillis(250);
+
+  private static final Duration SILENT_AFTER = CoordinatorApi.HEARTBEAT.plusSeconds(1);
+
+  /** Heartbeats queue behind rows on a busy link. */
+  private static final Duration SILENT_AFTER_ON_BUSY_LINK = SILENT_AFTER.multipliedBy(2);
+
+  /**
+   * A worker that has not been declared dead by then is heard by another coordinator. Jobs must not
+   * wait for ever for a heartbeat, so their own calls decide from then on.
+   */
+  private static final Duration LONGEST_SILENCE = FailureDetector.TIMEOUT.multipliedBy(2);
+
+  private record Observed(long incarnation, long heardAtTick, CordonState cordon, boolean silent) {}
+
+  private final Map<WorkerId, Observed> observed = new ConcurrentHashMap<>();
+  private long ticks;
+
+  /** A late heartbeat of an earlier incarnation is ignored. */
+  synchronized void heard(WorkerId worker, long incarnation, CordonState cordon) {
+    Observed before = observed.get(worker);
+    if (before == null || before.incarnation() < incarnation) {
+      observed.put(worker, new Observed(incarnation, ticks, cordon, false));
+    } else if (before.incarnation() == incarnation) {
+      observed.put(
+          worker, new Observed(incarnation, ticks, before.cordon().orIfLater(cordon), false));
+    }
+  }
+
+  /** A registration counts as the first heartbeat of its incarnation. */
+  synchronized void noteRegistrations(ClusterTopology topology) {
+    for (RegisteredWorker worker : topology.workers().values()) {
+      Observed before = observed.get(worker.id());
+      if (before == null || before.incarnation() < worker.incarnation()) {
+        heard(worker.id(), worker.incarnation(), CordonState.NONE);
+      }
+    }
+  }
+
+  synchronized void tick(ClusterTopology topology, Predicate<WorkerId> hasBusyLink) {
+    ticks++;
+    noteRegistrations(topology);
+    int serving = 0;
+    Set<WorkerId> overdue = new HashSet<>();
+    for (Map.Entry<WorkerId, Observed> entry : observed.entrySet()) {
+      if (topology.serves(entry.getKey())) {
+        serving++;
+        if (isOverdue(entry.getValue(), hasBusyLink.test(entry.getKey()))) {
+          overdue.add(entry.getKey());
+        }
+      }
+    }
+    Set<WorkerId> silent = 2 * overdue.size() > serving ? Set.of() : overdue;
+    observed.replaceAll(
+        (worker, it) ->
+            it.silent() == silent.contains(worker)
+                ? it
+                : new Observed(it.incarnation(), it.heardAtTick(), it.cordon(), !it.silent()));
+  }
+
+  private boolean isOverdue(Observed worker, boolean hasBusyLink) {
+    Duration unheard = TICK.multipliedBy(ticks - worker.heardAtTick());
+    return unheard.compareTo(hasBusyLink ? SILENT_AFTER_ON_BUSY_LINK : SILENT_AFTER) > 0
+        && unheard.compareTo(LONGEST_SILENCE) <= 0;
+  }
+
+  WorkerHealth healthOf(WorkerId worker) {
+    Observed known = observed.get(worker);
+    return known == null
+        ? WorkerHealth.RESPONSIVE
+        : new WorkerHealth(known.silent(), known.cordon().kind());
+  }
+}

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import java.util.concurrent.TimeUnit;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -28,6 +29,7 @@ import java.util.function.Consumer;
  */
 public final class ClusterMembership implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(500);
+  private static final long REFUSAL_MILLIS = 200;
 
   private final CompletableFuture<NodeAddress> advertised = new CompletableFuture<>();
   private final CompletableFuture<Void> registered = new CompletableFuture<>();
@@ -141,8 +143,14 @@ public final class ClusterMembership implements AutoCloseable {
 
   private Duration detectFailures() {
     loadMonitor().probeUnreachable(workers);
+    membershipService.declareEndedCoordinatorsDead(this::refusesPromptly);
     membershipService.declareSilentNodesDead(Thread::startVirtualThread);
     return TICK;
+  }
+
+  /** A refusal takes one round trip, and a machine that is gone must not delay other verdicts. */
+  private boolean refusesPromptly(NodeAddress address) {
+    return transport.isRefusedBy(address).completeOnTimeout(false, REFUSAL_MILLIS, TimeUnit.MILLISECONDS).join();
   }
 
   @Override

@@ -21,6 +21,12 @@ final class FailureDetector {
   static final Duration TIMEOUT = CoordinatorApi.HEARTBEAT.multipliedBy(6);
   static final Duration TIMEOUT_WHEN_ISOLATED = TIMEOUT.multipliedBy(10);
 
+  /**
+   * A firewall can refuse connections too. So a refusal counts only once the workers have stopped
+   * vouching for that coordinator, which each of them does with every heartbeat.
+   */
+  static final Duration TIMEOUT_WHEN_REFUSED = CoordinatorApi.HEARTBEAT.plusMillis(200);
+
   private FailureDetector() {}
 
   /**

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import java.util.Set;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -93,6 +94,24 @@ public final class MembershipService implements CoordinatorApi {
           FailureDetector.deadNodeCommands(view.topology(), view.self(), tracker, peerReports)) {
         System.getLogger(MembershipService.class.getName())
             .log(System.Logger.Level.WARNING, "no heartbeat in time: " + command);
+        catalog.call(command);
+      }
+    }
+  }
+
+  /**
+   * Declares dead, well before the timeout, the coordinators whose ports refuse connections. One
+   * that is paused still accepts them, and one that is cut off gives no answer.
+   */
+  void declareEndedCoordinatorsDead(Predicate<NodeAddress> refuses) {
+    Set<Long> unheard = tracker.silentLongerThan(FailureDetector.TIMEOUT_WHEN_REFUSED);
+    for (RegisteredCoordinator other : view.topology().liveCoordinators()) {
+      if (unheard.contains(other.id().incarnation())
+          && refuses.test(other.address())
+          && tracker.isUpToDate(clock.get())) {
+        var command = new MembershipCatalogCommand.DeclareCoordinatorDead(other.id());
+        System.getLogger(MembershipService.class.getName())
+            .log(System.Logger.Level.WARNING, "connections are refused: " + command);
         catalog.call(command);
       }
     }

@@ -173,6 +173,20 @@ class MembershipServiceTest {
   }
 
   @Test
+  void aCoordinatorThatRefusesConnectionsIsDeadOnceNoWorkerVouchesForIt() {
+    List<Long> reached = List.of(viewOfB.self().incarnation());
+    pass(3, List.of(a), () -> workers.forEach(it -> a.heartbeat(it, reached, WorkerLoad.IDLE)));
+    a.declareEndedCoordinatorsDead(_ -> true);
+    pass(2, List.of(a), () -> beat(a, workers));
+    a.declareEndedCoordinatorsDead(_ -> false);
+    assertThat(catalog.topology().coordinators()).allMatch(RegisteredCoordinator::alive);
+    a.declareEndedCoordinatorsDead(_ -> true);
+    assertThat(catalog.topology().coordinators())
+        .extracting(RegisteredCoordinator::alive)
+        .containsExactly(true, false);
+  }
+
+  @Test
   void aWorkerIsDeadOnlyIfNoCoordinatorHearsIt() {
     pass(
         8,

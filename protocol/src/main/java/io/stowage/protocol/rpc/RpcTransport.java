@@ -1,5 +1,6 @@
 package io.stowage.protocol.rpc;
 
+import java.net.ConnectException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -155,7 +156,31 @@ public final class RpcTransport implements AutoCloseable {
    * does that by itself, so this tests the link and not the process.
    */
   public CompletableFuture<Boolean> probe(NodeAddress peer) {
-    CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    return knock(peer).thenApply(answer -> answer == KnockAnswer.ACCEPTED);
+  }
+
+  /** Whether the peer's machine answers that nothing listens there, as after a process's end. */
+  public CompletableFuture<Boolean> isRefusedBy(NodeAddress peer) {
+    return knock(peer).thenApply(answer -> answer == KnockAnswer.REFUSED);
+  }
+
+  private enum KnockAnswer {
+    ACCEPTED,
+    REFUSED,
+    NONE;
+
+    static KnockAnswer of(ChannelFuture connected) {
+      return switch (connected.cause()) {
+        case null -> ACCEPTED;
+        case ConnectTimeoutException _ -> NONE;
+        case ConnectException _ -> REFUSED;
+        default -> NONE;
+      };
+    }
+  }
+
+  private CompletableFuture<KnockAnswer> knock(NodeAddress peer) {
+    CompletableFuture<KnockAnswer> answer = new CompletableFuture<>();
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     var _ = ioThreads.register(channel);
@@ -163,13 +188,13 @@ public final class RpcTransport implements AutoCloseable {
     Thread.startVirtualThread(
         () -> {
           try {
-            accepted.complete(channel.connect(peer.resolve()).awaitUninterruptibly().isSuccess());
+            answer.complete(KnockAnswer.of(channel.connect(peer.resolve()).awaitUninterruptibly()));
           } finally {
-            accepted.complete(false);
+            answer.complete(KnockAnswer.NONE);
             var _ = channel.close();
           }
         });
-    return accepted;
+    return answer;
   }
 
   /** Completes when every I/O thread has done the work that is waiting for it now. */

@@ -61,8 +61,16 @@ public final class SimulatedNetwork {
 
   /** Whether a connection could be opened now. A process that is paused still accepts one. */
   public boolean connects(String from, String to) {
-    return listener(to).isPresent()
-        && Stream.of(new Link(from, to), new Link(to, from))
+    return listener(to).isPresent() && isWhole(from, to);
+  }
+
+  /** Whether a connection would be refused now, because the process has ended. */
+  public boolean refuses(String from, String to) {
+    return listener(to).isEmpty() && isWhole(from, to);
+  }
+
+  private boolean isWhole(String from, String to) {
+    return Stream.of(new Link(from, to), new Link(to, from))
             .allMatch(link -> cutUntil.getOrDefault(link, 0L) <= simulation.nanos());
   }
 

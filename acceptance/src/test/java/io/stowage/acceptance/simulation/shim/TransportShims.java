@@ -37,6 +37,11 @@ public final class TransportShims {
     return CompletableFuture.completedFuture(caller.network().connects(caller.name(), peer.host()));
   }
 
+  public static CompletableFuture<Boolean> isRefusedBy(RpcTransport real, NodeAddress peer) {
+    SimulatedProcess caller = SimulationEventLoop.current().running();
+    return CompletableFuture.completedFuture(caller.network().refuses(caller.name(), peer.host()));
+  }
+
   public static CompletableFuture<Void> caughtUp(RpcTransport real) {
     return CompletableFuture.completedFuture(null);
   }

@@ -1,6 +1,5 @@
 package io.stowage.cli;
 
-import io.stowage.cli.command.CordonWorkersCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.cli.client.SqlErrorClassifier;
@@ -10,6 +9,7 @@ import io.stowage.cli.command.ClusterCopyCommand;
 import io.stowage.cli.command.ClusterDownCommand;
 import io.stowage.cli.command.ClusterStatusCommand;
 import io.stowage.cli.command.ClusterUpCommand;
+import io.stowage.cli.command.CordonWorkersCommand;
 import io.stowage.cli.command.DrainWorkerCommand;
 import io.stowage.cli.command.ExportTableCommand;
 import io.stowage.cli.command.ImportTableCommand;

@@ -66,7 +66,8 @@ public abstract class CordonWorkersCommand extends CliSubcommand {
     }
     try (RpcTransport transport = new RpcTransport(ClusterSecrets.read(members.secrets()))) {
       Map<WorkerId, WorkerCordonApi> running = new TreeMap<>();
-      for (RegisteredWorker each : named(new RemoteCatalog(transport, members.seeds()).topology())) {
+      for (RegisteredWorker each :
+          named(new RemoteCatalog(transport, members.seeds()).topology())) {
         if (each.state() == WorkerState.DEAD) {
           out().printf("%s is down.%n", each.id());
         } else {

@@ -1,6 +1,6 @@
 /**
- * Maintenance operations that take the cluster some time: cordoning or draining workers, and rotating
- * certificates.
+ * Maintenance operations that take the cluster some time: cordoning or draining workers, and
+ * rotating certificates.
  */
 @NullMarked
 package io.stowage.cli.maintenance;

@@ -71,7 +71,10 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
         "stowage_link_pressure",
         "The share of time in which transfers wait for the link.",
         load.link().pressure());
-    metrics.gauge("stowage_cordoned", "Whether it is to get no new tasks.", worker.cordon().state().isCordoned() ? 1 : 0);
+    metrics.gauge(
+        "stowage_cordoned",
+        "Whether it is to get no new tasks.",
+        worker.cordon().state().isCordoned() ? 1 : 0);
     metrics.gauge("stowage_failed_disks", "Disks that are out of use.", worker.failedDisks());
     metrics.counter(
         "stowage_computed_copy_bytes_total",
@@ -86,10 +89,10 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
   @Override
   public void close() {
     try {
- worker.cordon().prepareToStop();
- } finally {
- worker.close();
-}
+      worker.cordon().prepareToStop();
+    } finally {
+      worker.close();
+    }
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import java.util.concurrent.TimeUnit;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -20,6 +19,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -40,7 +40,8 @@ public final class ClusterMembership implements AutoCloseable {
       new PeriodicTask("refreshing the topology", this::refreshTopology);
   private final PeriodicTask failureDetection =
       new PeriodicTask("declaring nodes dead", this::detectFailures);
-  private final PeriodicTask silenceDetection = new PeriodicTask("finding silent workers", this::judgeSilence);
+  private final PeriodicTask silenceDetection =
+      new PeriodicTask("finding silent workers", this::judgeSilence);
   private final RpcTransport transport;
   private volatile Optional<String> catalogFailure = Optional.empty();
 
@@ -150,7 +151,10 @@ public final class ClusterMembership implements AutoCloseable {
 
   /** A refusal takes one round trip, and a machine that is gone must not delay other verdicts. */
   private boolean refusesPromptly(NodeAddress address) {
-    return transport.isRefusedBy(address).completeOnTimeout(false, REFUSAL_MILLIS, TimeUnit.MILLISECONDS).join();
+    return transport
+        .isRefusedBy(address)
+        .completeOnTimeout(false, REFUSAL_MILLIS, TimeUnit.MILLISECONDS)
+        .join();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import java.util.Set;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -29,6 +28,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
@@ -9,7 +7,9 @@ import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerHealth;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 

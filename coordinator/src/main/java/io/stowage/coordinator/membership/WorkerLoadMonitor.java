@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.link.WorkerHealth;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
@@ -8,6 +7,7 @@ import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerApiProvider;
+import io.stowage.protocol.link.WorkerHealth;
 import io.stowage.protocol.link.WorkerLoad;
 import java.util.List;
 import java.util.Map;

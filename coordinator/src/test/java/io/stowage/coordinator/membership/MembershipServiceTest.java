@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.link.CordonState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -12,6 +11,7 @@ import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;

@@ -18,7 +18,7 @@ public record WorkerLoad(
     boolean transferring,
     List<Long> copying,
     WorkerActivity activity,
- CordonState cordon) {
+    CordonState cordon) {
   public static final WorkerLoad IDLE = of(NetworkLinkLoad.IDLE);
 
   public WorkerLoad {
@@ -26,7 +26,13 @@ public record WorkerLoad(
   }
 
   /** The load of a worker that is not cordoned. */
-  public WorkerLoad(NetworkLinkLoad link, double tasksPerCore, boolean computing, boolean transferring, List<Long> copying, WorkerActivity activity) {
+  public WorkerLoad(
+      NetworkLinkLoad link,
+      double tasksPerCore,
+      boolean computing,
+      boolean transferring,
+      List<Long> copying,
+      WorkerActivity activity) {
     this(link, tasksPerCore, computing, transferring, copying, activity, CordonState.NONE);
   }
 

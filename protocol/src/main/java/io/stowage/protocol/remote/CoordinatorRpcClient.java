@@ -62,7 +62,8 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
             .setTasksPerCore((float) load.tasksPerCore())
             .setComputing(load.computing())
             .setTransferring(load.transferring())
-            .addAllCopying(load.copying()).setCordon(MembershipMessageCodec.encode(load.cordon()))
+            .addAllCopying(load.copying())
+            .setCordon(MembershipMessageCodec.encode(load.cordon()))
             .setActivity(ActivityMessageCodec.encode(load.activity()));
     RpcStub route = heartbeatOverdue ? stub.over(TrafficClass.SINGLE_CALL) : stub;
     try {

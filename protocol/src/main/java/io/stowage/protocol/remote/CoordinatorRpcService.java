@@ -43,7 +43,8 @@ public final class CoordinatorRpcService {
                             it.getComputing(),
                             it.getTransferring(),
                             it.getCopyingList(),
-                            ActivityMessageCodec.decode(it.getActivity()), MembershipMessageCodec.decode(it.getCordon())))))
+                            ActivityMessageCodec.decode(it.getActivity()),
+                            MembershipMessageCodec.decode(it.getCordon())))))
         .answers(
             CoordinatorRpcMethods.FIND_GARBAGE,
             it ->

@@ -1,6 +1,5 @@
 package io.stowage.protocol.rpc;
 
-import java.net.ConnectException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -22,6 +21,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.security.NodeAuthenticator;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.stowage.protocol.wire;
 
-import io.stowage.protocol.link.CordonState;
 import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
@@ -12,6 +11,7 @@ import io.stowage.protocol.link.CoordinatorApi.MembershipStatus;
 import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.VersionedMessageCodec;
@@ -84,21 +84,24 @@ public final class MembershipMessageCodec {
 
   public static MembershipProto.CordonState encode(CordonState cordon) {
     return MembershipProto.CordonState.newBuilder()
-        .setKind(switch (cordon.kind()) {
-          case NONE -> MembershipProto.CordonState.Kind.NONE;
-          case CORDONED -> MembershipProto.CordonState.Kind.CORDONED;
-          case STOPPING -> MembershipProto.CordonState.Kind.STOPPING;
-        })
+        .setKind(
+            switch (cordon.kind()) {
+              case NONE -> MembershipProto.CordonState.Kind.NONE;
+              case CORDONED -> MembershipProto.CordonState.Kind.CORDONED;
+              case STOPPING -> MembershipProto.CordonState.Kind.STOPPING;
+            })
         .setVersion(cordon.version())
         .build();
   }
 
   public static CordonState decode(MembershipProto.CordonState message) {
-    return new CordonState(switch (message.getKind()) {
+    return new CordonState(
+        switch (message.getKind()) {
           case NONE, UNRECOGNIZED -> CordonState.Kind.NONE;
           case CORDONED -> CordonState.Kind.CORDONED;
           case STOPPING -> CordonState.Kind.STOPPING;
-        }, message.getVersion());
+        },
+        message.getVersion());
   }
 
   public static MembershipProto.FilesAsOf encode(

@@ -108,7 +108,10 @@ public final class CoordinatorDirectory {
   public boolean announce(WorkerIncarnation member, WorkerLoad load, Executor threads) {
     List<CompletableFuture<Boolean>> answers =
         known.stream()
-            .map(address -> CompletableFuture.supplyAsync(() -> dial.apply(address).heartbeat(member, List.of(), load), threads)
+            .map(
+                address ->
+                    CompletableFuture.supplyAsync(
+                            () -> dial.apply(address).heartbeat(member, List.of(), load), threads)
                         .handle((_, failure) -> failure == null))
             .toList();
     return answers.stream().map(CompletableFuture::join).toList().contains(true);

@@ -1,11 +1,10 @@
 package io.stowage.worker.node;
 
-import io.stowage.worker.membership.WorkerCordon;
-import io.stowage.protocol.link.CordonState;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.PeriodicTask;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
@@ -17,6 +16,7 @@ import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.worker.membership.CoordinatorDirectory;
 import io.stowage.worker.membership.WitnessedNumbers;
+import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.worker.membership.WorkerFileInventory;
 import io.stowage.worker.membership.WorkerMembershipStateMachine;
 import java.time.Duration;
@@ -134,7 +134,9 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
   /** It repeats the last load, since measuring again so soon would find tasks stalled. */
   @Override
   public boolean announce(CordonState state) {
-    return membership.join().member()
+    return membership
+        .join()
+        .member()
         .filter(member -> coordinators.announce(member, lastLoad.with(state), heartbeatThreads))
         .isPresent();
   }

@@ -1,11 +1,10 @@
 package io.stowage.worker.node;
 
-import io.stowage.protocol.remote.WorkerCordonRpc;
-import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.remote.BackupTransferRpc;
 import io.stowage.protocol.remote.PeerAddressCache;
+import io.stowage.protocol.remote.WorkerCordonRpc;
 import io.stowage.protocol.remote.WorkerRpcClientPool;
 import io.stowage.protocol.remote.WorkerRpcService;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -13,6 +12,7 @@ import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.core.Worker;
 import io.stowage.worker.core.WorkerResourceSpec;
+import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.worker.membership.WorkerFileInventory;
 import io.stowage.worker.replica.CopyComputer;
 import java.time.Instant;
@@ -83,7 +83,7 @@ public final class WorkerNode implements AutoCloseable {
               pauses.heartbeat();
               return worker.currentLoad().with(cordon().state());
             },
- book,
+            book,
             Thread.ofPlatform().daemon(false));
     cordon = new WorkerCordon(membershipService, () -> worker.currentLoad().tasksPerCore() > 0);
     worker.store().whileSyncing(membershipService.witnessed()::noteFile);
@@ -92,7 +92,7 @@ public final class WorkerNode implements AutoCloseable {
             config.listen(),
             WorkerRpcService.of(id, worker, book, this::awaitAdmission),
             BackupTransferRpc.serve(id, new BackupTransfers(worker.store())),
- WorkerCordonRpc.serve(id, cordon));
+            WorkerCordonRpc.serve(id, cordon));
     NodeAddress advertised = config.advertise();
     address =
         advertised.port() == 0 ? new NodeAddress(advertised.host(), bound.port()) : advertised;

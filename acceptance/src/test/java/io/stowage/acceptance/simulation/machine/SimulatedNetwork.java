@@ -71,7 +71,7 @@ public final class SimulatedNetwork {
 
   private boolean isWhole(String from, String to) {
     return Stream.of(new Link(from, to), new Link(to, from))
-            .allMatch(link -> cutUntil.getOrDefault(link, 0L) <= simulation.nanos());
+        .allMatch(link -> cutUntil.getOrDefault(link, 0L) <= simulation.nanos());
   }
 
   /**

@@ -1,6 +1,5 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
 import io.stowage.acceptance.simulation.machine.SimulatedDisk;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
@@ -17,6 +16,7 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.security.CredentialKey;
+import io.stowage.worker.membership.WorkerCordon;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import io.stowage.worker.replica.ComputedCopyMode;

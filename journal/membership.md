@@ -52,3 +52,26 @@ A worker asked the catalog for coordinators once, as it started, and afterwards 
 The catalog also lists dead coordinators. So a worker that started before any came back at a new address never joined, and one that was
 running when all of them moved was lost too. Waiting at the start for a live one would have cured only the first case. Now a worker asks
 the catalog again whenever a call fails and no coordinator that it knows is answering, one question at a time. A healthy cluster pays nothing.
+
+## Silent, cordoned and dead
+On 500 machines, workers were declared dead 21 times in half an hour, although two were destroyed. On four workers, a rolling restart failed a long job after 11 restarts.
+Jobs knew one verdict only, so a pause and a planned stop cost as much as a crash. `WorkerHealth` adds two states before death, and neither costs a catalog command.
+
+**Silence** is judged by each coordinator in `WorkerHealthTracker`, from the heartbeats that it already gets. The limits below were reasoned, not tuned.
+
+| Choice | Instead of | Why |
+|---|---|---|
+| A heartbeat that is a second overdue | Four heartbeats a second | 1,000 workers would send three coordinators 12,000 a second. A pause is noticed after 1 to 2.25 s |
+| Counting the coordinator's own ticks | Reading a clock | After a pause of the coordinator, every worker would be overdue at once |
+| Nobody is silent while most are overdue | Judging each alone | The coordinator's own link is then the likelier cause, and there is nobody to repeat the work |
+| A silence ends after 12 s | Lasting until a heartbeat | A worker that only other coordinators hear is never declared dead, so a job could wait for it for ever |
+
+**A cordon belongs to the worker's process**, and travels in its heartbeats with a version, since those can overtake each other. The other design was a mark in the catalog, like a drain's.
+That would outlast a restart, so every rolling restart would need an uncordon for each worker, and SIGTERM would have to wait for the catalog. The price is that a worker which is down
+cannot be cordoned. SIGTERM waits for at most 20 s, and not at all if no coordinator answers. An idle worker pays half a second, for the tasks that may be on their way.
+
+**A coordinator's end** is told from its pause by a TCP connection: the kernel accepts one for a paused process, and refuses one for a process that has ended. A firewall may refuse too, so the
+workers must also have stopped vouching for it for 1.2 s. Their last word comes up to a second after its end, so the verdict takes 2 to 3 s by calculation, where it took 7.
+
+**Not done.** A worker is still declared dead after 6 s, so a longer pause still costs its task outputs. Before that limit can rise, exchanges and copies must stop waiting for a silent peer,
+and workers do not yet learn who is silent. `UnreachableWorkerList` stays, since it judges links between workers, which heartbeats do not show.

@@ -54,6 +54,30 @@ class ClusterMaintenanceTest {
   }
 
   @Test
+  void aCordonLastsUntilItIsTakenBackOrTheWorkerRestarts() throws Exception {
+    try (MultiProcessTestCluster cluster =
+        new MultiProcessTestCluster("--workers", "3", "--catalogs", "1")) {
+      String cordoned = "SELECT name FROM system.worker_load WHERE health = 'cordoned'";
+      cluster.execute("CREATE TABLE t PARTITIONED BY HASH (k) AS " + THOUSAND);
+      assertThat(cluster.stowage("cordon").failed()).contains("name either one worker");
+      assertThat(cluster.stowage("cordon", "worker-9").failed()).contains("no worker is named");
+      assertThat(cluster.stowage("cordon", "--rack", "r9").failed()).contains("in the rack");
+
+      for (String worker : List.of("worker-0", "worker-1", "worker-2")) {
+        assertThat(cluster.stowage("cordon", worker).succeeded()).contains("may be stopped");
+      }
+      eventually(() -> cluster.rows(cordoned).size() == 3);
+      assertThat(cluster.rows("SELECT sum(k) FROM t")).containsExactly("500500");
+
+      cluster.stowage("uncordon", "worker-1").succeeded();
+      cluster.signal("TERM", node(cluster, "worker-2"));
+      eventually(() -> cluster.stowage("status").out().contains(" down"));
+      cluster.stowage("up").succeeded();
+      eventually(() -> cluster.rows(cordoned).equals(List.of("worker-0")));
+    }
+  }
+
+  @Test
   void theLastTwoMachinesAreNotDrainedAndADrainCanBeUndone() throws Exception {
     try (MultiProcessTestCluster cluster =
         new MultiProcessTestCluster("--workers", "3", "--catalogs", "1")) {

@@ -85,7 +85,7 @@ public final class WorkerNode implements AutoCloseable {
             },
             book,
             Thread.ofPlatform().daemon(false));
-    cordon = new WorkerCordon(membershipService, () -> worker.currentLoad().tasksPerCore() > 0);
+    cordon = new WorkerCordon(membershipService, worker::isNeeded);
     worker.store().whileSyncing(membershipService.witnessed()::noteFile);
     NodeAddress bound =
         transport.serve(

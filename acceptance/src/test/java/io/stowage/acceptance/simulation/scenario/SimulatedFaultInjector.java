@@ -102,11 +102,15 @@ final class SimulatedFaultInjector {
   }
 
   private void stop(SimulatedCluster.WorkerHost host, Consumer<SimulatedDisk> harm) {
+    stop(host, harm, aWhile());
+  }
+
+  private void stop(SimulatedCluster.WorkerHost host, Consumer<SimulatedDisk> harm, Duration away) {
     simulation.note(() -> host.id() + " stops");
     cluster.worker(host).ifPresent(SimulatedProcess::crash);
     harm.accept(host.disk());
     simulation.after(
-        aWhile(),
+        away,
         () -> {
           if (!destroyed.contains(host.machine())) {
             cluster.startWorker(host);
@@ -137,8 +141,13 @@ final class SimulatedFaultInjector {
         host,
         cordon -> {
           cordon.prepareToStop();
-          simulation.after(Duration.ZERO, () -> stop(host, _ -> {}));
+          simulation.after(Duration.ZERO, () -> endOrderlyStop(host));
         });
+  }
+
+  /** The wait for its jobs may have outlasted the faults, and then it is back at once. */
+  private void endOrderlyStop(SimulatedCluster.WorkerHost host) {
+    stop(host, _ -> {}, simulation.faultsHaveEnded() ? SHORTEST : aWhile());
   }
 
   private void cutPower(String machine) {

@@ -6,6 +6,8 @@ One statement killed every worker in turn, because each retry ran on the next. A
 is now bounded, and this is the second defence. From outside, such a job looks just like one that is unlucky, so the difficulty is
 not to fail the unlucky ones.
 
+Since this entry, [deaths are counted for each task](cost-of-a-fault.md#suspicion), and a suspect keeps its attempt.
+
 ## Suspicion
 - **Counting all deaths under a job** would fail every long job on a large cluster. Only *chains* count: a death under work that
   was sent after the previous death under the same stage.

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.ArrayList;
-import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
@@ -42,22 +40,18 @@ public final class InheritedTasks {
   /**
    * A task that had started.
    *
-   * @param report present if it had made an output, or files that have been kept
+   * @param report present if it had made an output
    * @param hasOutput whether that is still there
    */
   record Entry(WorkerId worker, Optional<TaskReport> report, boolean hasOutput) {}
 
-  private record Share(int partition, Map<Integer, TaskInput> sources, List<WriteDestination> parts) {
+  private record Share(int partition, Map<Integer, TaskInput> sources) {
     /** A worker knows its tasks as messages carry them, which is without the files' holders. */
     static Share of(Task task) {
       Task sent =
           StageMessageCodec.decode(StageMessageCodec.encode(List.of(task), WorkerDirectory.EMPTY))
               .getFirst();
-      return new Share(sent.partition(), sent.sources(), sent.destinations().stream().map(Share::withoutWorkers).toList());
-    }
-
-    private static WriteDestination withoutWorkers(WriteDestination to) {
-      return new WriteDestination(to.interval(), to.partition(), to.partitions(), List.of(), List.of(), new WriteDestination.CopyPolicy(false, List.of()));
+      return new Share(sent.partition(), sent.sources());
     }
   }
 
@@ -67,9 +61,9 @@ public final class InheritedTasks {
     return new InheritedTasks();
   }
 
-  /** Stops the former attempt on these workers, and makes its outputs and files those of {@code attempt}, which this execution runs. */
+  /** Stops the former attempt on these workers, and makes its outputs this execution's. */
   public static InheritedTasks collect(
-      AttemptExecution execution, long former, long attempt, List<WorkerId> usable) throws InterruptedException {
+      AttemptExecution execution, long former, List<WorkerId> usable) throws InterruptedException {
     List<WorkerId> workers =
         usable.stream().filter(worker -> !execution.clusterLoad().isSilent(worker)).toList();
     record Answer(WorkerId worker, List<StartedTasks> batches, Set<Integer> moved) {}
@@ -82,7 +76,8 @@ public final class InheritedTasks {
                   batches -> {
                     List<Integer> outputs =
                         batches.stream()
-                            .flatMap(batch -> batch.finished().stream()).filter(report -> report.files().isEmpty()).map(TaskReport::task)
+                            .flatMap(batch -> batch.finished().stream())
+                            .map(TaskReport::task)
                             .toList();
                     return (outputs.isEmpty()
                             ? CompletableFuture.completedFuture(outputs)
@@ -91,33 +86,26 @@ public final class InheritedTasks {
                             moved -> answers.add(new Answer(worker, batches, Set.copyOf(moved))));
                   });
     }
-    List<Answer> answered = new ArrayList<>();
+    InheritedTasks inherited = new InheritedTasks();
     long deadline = System.nanoTime() + PATIENCE.toNanos();
     for (int i = 0; i < workers.size(); i++) {
-      Optional.ofNullable(answers.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS)).ifPresent(answered::add);
-    }
-    Map<Integer, TaskReport> written =
-        new InheritedFiles(execution, former, attempt, Set.copyOf(workers))
-            .keep(
-                answered.stream()
-                    .flatMap(answer -> answer.batches().stream())
-                    .flatMap(batch -> batch.finished().stream())
-                    .filter(report -> !report.files().isEmpty())
-                    .toList());
-    InheritedTasks inherited = new InheritedTasks();
-    for (Answer answer : answered) {
-      answer.batches().forEach(batch -> inherited.add(answer.worker(), batch, answer.moved(), written));
+      Answer answer = answers.poll(deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+      if (answer != null) {
+        answer.batches().forEach(batch -> inherited.add(answer.worker(), batch, answer.moved()));
+      }
     }
     return inherited;
   }
 
   /** Of several runs of one task, one that has its output counts. */
-  private void add(WorkerId worker, StartedTasks batch, Set<Integer> moved, Map<Integer, TaskReport> written) { Map<Integer, TaskReport> reports = batch.finished().stream().filter(report -> report.files().isEmpty()).collect(Collectors.toMap(TaskReport::task, report -> report));
+  private void add(WorkerId worker, StartedTasks batch, Set<Integer> moved) {
+    Map<Integer, TaskReport> reports =
+        batch.finished().stream().collect(Collectors.toMap(TaskReport::task, report -> report));
     Map<Share, Entry> ofStage = entries.computeIfAbsent(batch.signature(), _ -> new HashMap<>());
     for (Task task : batch.tasks()) {
       ofStage.merge(
           Share.of(task),
-          written.containsKey(task.id()) ? new Entry(worker, Optional.of(written.get(task.id())), true) : new Entry(worker, Optional.ofNullable(reports.get(task.id())), moved.contains(task.id())),
+          new Entry(worker, Optional.ofNullable(reports.get(task.id())), moved.contains(task.id())),
           (one, other) -> one.hasOutput() || other.report().isEmpty() ? one : other);
     }
   }

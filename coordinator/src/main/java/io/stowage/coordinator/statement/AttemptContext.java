@@ -324,7 +324,7 @@ public final class AttemptContext implements AutoCloseable {
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
     sink = plan.external().sink();
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
-      data.inherit(InheritedTasks.collect(on, orphaned.get().number(), attempt, data.usableWorkers()));
+      data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));
       orphaned = Optional.empty();
     }
     try {

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,9 +38,7 @@ final class KeptWorkTest {
   private static final String TWO_BRANCHES =
       "SELECT count(*), sum(a.n + b.n) FROM (SELECT k, count(*) n FROM a GROUP BY k) a FULL JOIN (SELECT n, max(k) k FROM (SELECT k, count(*) n FROM b GROUP BY k) t GROUP BY n) b USING (k)";
 
-  private static final String COPY_OF_A = "CREATE TABLE c PARTITIONED BY HASH (k) AS SELECT * FROM a";
-
- @TempDir Path folder;
+  @TempDir Path folder;
   private PlanRunnerFixture fixture;
 
   @BeforeEach
@@ -144,62 +141,6 @@ final class KeptWorkTest {
     assertThat(sent.stream().flatMap(stage -> stage.tables().keySet().stream())).containsOnly("b");
     assertThat(finished.executed().metrics().retries()).isPositive();
     assertThat(finished.executed().metrics().retryBytes()).isPositive();
-  }
-
-  @Test
-  void aSuccessorKeepsTheFilesThatWereWritten() throws InterruptedException {
-    List<Stage> sent = succeed(dieOnceFilesAreWritten());
-
-    fixture.run(COPY_OF_A);
-
-    assertThat(sent).isEmpty();
-    assertThat(Objects.requireNonNull(fixture.manifests.get("c")).files())
-        .allMatch(file -> file.id().attempt() == fixture.attempts && file.holders().size() > 1);
-    assertCopyIsRight();
-  }
-
-  @Test
-  void aSuccessorWritesAgainTheFilesThatWereCollectedAsGarbage() throws InterruptedException {
-    long former = dieOnceFilesAreWritten();
-    for (WorkerId worker : fixture.engine.workers()) {
-      var store = fixture.engine.link(worker).store();
-      store.inventory().stream()
-          .map(entry -> entry.id())
-          .filter(file -> file.attempt() == former && file.task() % 2 == 0)
-          .forEach(store::delete);
-    }
-    List<Stage> sent = succeed(former);
-
-    fixture.run(COPY_OF_A);
-
-    assertThat(sent).isNotEmpty().allMatch(stage -> stage.plan().operator().writesFiles());
-    assertCopyIsRight();
-  }
-
-  private void assertCopyIsRight() throws InterruptedException {
-    fixture.orphaned = OptionalLong.empty();
-    String query = "SELECT count(*), sum(id), sum(id * k) FROM ";
-    assertThat(fixture.run(query + "c").rows()).isEqualTo(fixture.run(query + "a").rows());
-  }
-
-  /** The last answer never reaches the coordinator. */
-  private long dieOnceFilesAreWritten() {
-    AtomicInteger unanswered = new AtomicInteger(fixture.engine.workers().size());
-    fixture.leavesOrphans = true;
-    fixture.interceptor =
-        (stage, _, send) -> {
-          var outcomes = send.get();
-          if (stage.plan().operator().writesFiles()) {
-            var _ = outcomes.join();
-            if (unanswered.decrementAndGet() == 0) {
-              throw new IllegalStateException("the coordinator dies");
-            }
-          }
-          return outcomes;
-        };
-    assertThatThrownBy(() -> fixture.run(COPY_OF_A)).hasMessage("the coordinator dies");
-    fixture.leavesOrphans = false;
-    return fixture.attempts;
   }
 
   private long dieBeforeLastStage() {

@@ -150,7 +150,7 @@ final class PlanRunnerFixture implements AutoCloseable {
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
       var data = new AttemptDataTracker(manifests, () -> topology);
       if (orphaned.isPresent()) {
-        data.inherit(InheritedTasks.collect(execution, orphaned.getAsLong(), attempts, data.usableWorkers()));
+        data.inherit(InheritedTasks.collect(execution, orphaned.getAsLong(), data.usableWorkers()));
       }
       ExecutedPlan executed =
           AdaptivePlanRunner.run(

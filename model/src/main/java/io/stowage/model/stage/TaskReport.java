@@ -66,10 +66,6 @@ public record TaskReport(
         Map.of());
   }
 
-  public TaskReport withFiles(List<DataFile> others) {
-    return new TaskReport(task, nodes, counters, fingerprint, sample, others, summaries, work, objects, scales);
-  }
-
   /** Adds what was done outside the operators. The root is charged for what that spilled. */
   public TaskReport plus(TaskCounters more) {
     List<OperatorWork> charged =

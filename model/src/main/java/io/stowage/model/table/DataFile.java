@@ -67,11 +67,6 @@ public record DataFile(
         deletionVector);
   }
 
-  /** See {@link FileId#inAttempt}. */
-  public DataFile inAttempt(long later) {
-    return new DataFile(id.inAttempt(later), interval, partition, rows, size, checksum, holders, subpartition, deletionVector);
-  }
-
   public DataFile inPartition(int other) {
     return new DataFile(
         id, interval, other, rows, size, checksum, holders, subpartition, deletionVector);

@@ -41,9 +41,4 @@ public record FileId(long attempt, int task, int sequence) implements Comparable
   public String toString() {
     return attempt + "-" + task + "-" + sequence;
   }
-
-  /** The id under which a later attempt of the same job keeps this file. */
-  public FileId inAttempt(long later) {
-    return new FileId(later, task, sequence);
-  }
 }

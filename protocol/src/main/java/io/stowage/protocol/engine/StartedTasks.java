@@ -7,6 +7,6 @@ import java.util.List;
 /**
  * The tasks of one message that a worker has started.
  *
- * @param finished the reports of those that have made a task output, or whose files of a table are on two machines
+ * @param finished the reports of those that have made a task output
  */
 public record StartedTasks(StageSignature signature, List<Task> tasks, List<TaskReport> finished) {}

@@ -100,7 +100,7 @@ public interface WorkerApi {
    */
   CompletableFuture<List<StartedTasks>> stopOrphan(long attempt);
 
-  /** Moves these tasks' outputs to a later attempt, and names those that were still there. Its replicas of their files get that attempt's ids. */
+  /** Moves these tasks' outputs to a later attempt, and names those that were still there. */
   CompletableFuture<List<Integer>> adopt(long former, List<Integer> tasks, long attempt);
 
   /** Starts the {@link #LEASE} of these attempts afresh. With none, this is a ping. */

@@ -214,22 +214,6 @@ public final class LocalDataFileStore implements DataFileSink {
     }
   }
 
-  /** Durably gives synced files other ids. One that is not here, or is deleted meanwhile, is left out. */
-  public void rename(Map<FileId, FileId> ids) {
-    ids.forEach(
-        (from, to) -> diskOf(from).filter(_ -> hasSynced(from)).ifPresent(disk -> rename(disk, from, to)));
-  }
-
-  private void rename(Disk disk, FileId from, FileId to) {
-    add(new UnsyncedFile(to, disk, pathOn(disk, from)));
-    locations.remove(from, disk);
-    try {
-      sync(List.of(to));
-    } catch (StowageException _) {
-      // Whoever wants the file checks for it, and writes it again.
-    }
-  }
-
   /** Has each sync also wait for an action, which gets a file's disk folder and its attempt. */
   public void whileSyncing(ObjLongConsumer<Path> recorder) {
     attemptRecorder = Optional.of(recorder);

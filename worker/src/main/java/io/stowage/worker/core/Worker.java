@@ -1,8 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.storage.store.FileInventoryEntry;
-import java.util.stream.Collectors;
-import java.util.Set;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.TaskCheckpoint;
@@ -446,27 +443,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
   @Override
   public CompletableFuture<List<Integer>> adopt(long former, List<Integer> tasks, long attempt) {
     return answer(
-        () -> {
-          List<Integer> moved =
-              attempts
-                  .find(former)
-                  .map(found -> found.bequeath(tasks, attempts.join(attempt)))
-                  .orElse(List.of());
-          return !moved.isEmpty()
-              ? CompletableFuture.completedFuture(moved)
-              : CompletableFuture.runAsync(() -> renameFiles(former, Set.copyOf(tasks), attempt), verifier)
-                  .thenApply(_ -> moved);
-        });
-  }
-
-  /** The former attempt is fenced, so no table will ever name its files. */
-  private void renameFiles(long former, Set<Integer> tasks, long attempt) {
-    List<FileId> files =
-        store.inventory().stream()
-            .map(FileInventoryEntry::id)
-            .filter(file -> file.attempt() == former && tasks.contains(file.task()))
-            .toList();
-    store.rename(files.stream().collect(Collectors.toMap(file -> file, file -> file.inAttempt(attempt))));
+        () ->
+            CompletableFuture.completedFuture(
+                attempts
+                    .find(former)
+                    .map(found -> found.bequeath(tasks, attempts.join(attempt)))
+                    .orElse(List.of())));
   }
 
   @Override

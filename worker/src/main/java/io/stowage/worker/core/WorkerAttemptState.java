@@ -126,7 +126,6 @@ final class WorkerAttemptState implements CloseableResource {
   /** Returns those of the tasks whose outputs were still here, and now belong to the heir. */
   List<Integer> bequeath(List<Integer> tasks, WorkerAttemptState heir) {
     heir.batches.addAll(batches);
- batches.clear();
     return tasks.stream().filter(task -> outputs.moveTo(heir.outputs, task)).toList();
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.model.plan.TableWrite;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
@@ -116,7 +115,7 @@ final class WorkerStageExecution {
             .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
-            .map(each -> each.thenCompose(Computed::outcome).thenApply(this::noteFiles).exceptionally(this::failed))
+            .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))
             .toList();
     CompletableFuture<?> freed =
         FutureCombinators.allOf(computed).handle((_, _) -> finishComputing());
@@ -236,16 +235,6 @@ final class WorkerStageExecution {
     return new Computed(
         new TaskResult(run.result().report().plus(attempt.takeUsage()), run.result().written()),
         services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())));
-  }
-
-  /** A coordinator that takes the job over can keep a table's files, but nothing else that is written. */
-  private TaskOutcome noteFiles(TaskOutcome outcome) {
-    if (outcome instanceof TaskOutcome.Done(TaskReport report)
-        && stage.plan().operator() instanceof TableWrite
-        && !report.files().isEmpty()) {
-      batch.madeOutput(report);
-    }
-    return outcome;
   }
 
   /**

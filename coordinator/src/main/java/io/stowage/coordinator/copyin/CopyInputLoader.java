@@ -91,6 +91,13 @@ public final class CopyInputLoader {
             .stream()
             .limit(workers.size() / 2)
             .toList());
+    List<WorkerId> away =
+        workers.stream()
+            .filter(id -> execution.clusterLoad().isSilent(id) || execution.clusterLoad().isCordoned(id))
+            .toList();
+    if (away.size() < workers.size()) {
+      workers.removeAll(away);
+    }
     this.partitions = Math.clamp(spool.chunks(), 1, topology.placement().slices());
     this.mostKilobytes =
         topology.up().stream().mapToLong(worker -> worker.spec().memory()).sum()
@@ -180,8 +187,8 @@ public final class CopyInputLoader {
       try {
         return sent.outcome().get(WATCH.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        // A frozen worker is abandoned once it is declared dead, but one whose disk hangs never is.
-        boolean seemsHung = System.nanoTime() - since >= HUNG.toNanos() && workers.size() > 1;
+        // A frozen worker falls silent, but one whose disk hangs does not.
+        boolean seemsHung = (execution.clusterLoad().isSilent(sent.worker()) || System.nanoTime() - since >= HUNG.toNanos()) && workers.size() > 1;
         if (seemsHung || !workers.contains(sent.worker())) {
           break;
         }

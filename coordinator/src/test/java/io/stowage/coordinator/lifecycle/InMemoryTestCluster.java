@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import com.google.common.reflect.Reflection;
+import io.stowage.protocol.engine.ClusterLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -78,6 +80,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   /** The workers that fail the copies which a coordinator orders. */
   final Set<WorkerId> takingNoCopies = ConcurrentHashMap.newKeySet();
+
+  /** The workers that are known to be silent. They answer no ping. */
+  final Set<WorkerId> silent = ConcurrentHashMap.newKeySet();
 
   /** Whether the worker whose rows a coordinator reads next dies just before. */
   final AtomicBoolean killsNextHolderOfRows = new AtomicBoolean();
@@ -360,7 +365,19 @@ public final class InMemoryTestCluster implements AutoCloseable {
       }
 
       @Override
+      public ClusterLoad clusterLoad() {
+        ClusterLoad real = super.clusterLoad();
+        return Reflection.newProxy(
+            ClusterLoad.class,
+            (_, method, arguments) ->
+                method.getName().equals("isSilent") ? silent.contains(arguments[0]) : method.invoke(real, arguments));
+      }
+
+      @Override
       public CompletableFuture<Boolean> ping(WorkerId worker) {
+        if (silent.contains(worker)) {
+          return new CompletableFuture<>();
+        }
         return losingNextPing.remove(worker)
             ? CompletableFuture.completedFuture(false)
             : super.ping(worker);

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.reply.CommitReply;
@@ -54,6 +55,25 @@ class OutputCommitterTest {
       SessionTestClient client = cluster.connect();
       client.run(CREATE);
       assertThat(client.lastJob("retries")).isEqualTo("0");
+    }
+  }
+
+  @Test
+  @Timeout(45)
+  void holdersThatHaveFallenSilentAreReplacedAndNotWaitedFor() {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      List<WorkerId> paused = homeOfT(cluster).subList(1, 3);
+      cluster.first().interceptor =
+          (request, call) ->
+              request instanceof JobCatalogCommand.Commit && cluster.silent.addAll(paused)
+                  ? new CommitReply.Deferred(0)
+                  : call.get();
+
+      cluster.connect().run(CREATE);
+
+      assertThat(cluster.manifest("t").files().getFirst().holders())
+          .filteredOn(holder -> !paused.contains(holder))
+          .hasSizeGreaterThanOrEqualTo(2);
     }
   }
 

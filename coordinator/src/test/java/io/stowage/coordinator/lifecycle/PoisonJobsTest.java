@@ -93,6 +93,31 @@ class PoisonJobsTest {
   }
 
   @Test
+  void aTaskThatSucceedsAtItsLastTryLeavesNothingAgainstItsJob() {
+    atEachTask(
+        worker -> {
+          if (killed.size() < 3) {
+            killUnderTask(worker);
+          }
+        });
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof JobCatalogCommand.ReportCrash) {
+            cluster.advanceClock(JobCrashHistory.WAIT_FOR_LAST_TRY);
+          }
+          return reply;
+        };
+
+    try (var _ = ((StatementReply.Rows) client.reply(ONE_TASK)).rows()) {
+      assertThat(killed).hasSize(3);
+      assertThat(cluster.catalog().allJobs().filter(job -> !job.ended()))
+          .singleElement()
+          .matches(job -> !job.crashHistory().needsIsolation());
+    }
+  }
+
+  @Test
   void aSuspectWhoseRowsAreNotReadLetsTheNextOneRun() {
     killTwoWorkers();
 

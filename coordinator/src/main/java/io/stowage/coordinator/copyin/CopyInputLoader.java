@@ -93,7 +93,9 @@ public final class CopyInputLoader {
             .toList());
     List<WorkerId> away =
         workers.stream()
-            .filter(id -> execution.clusterLoad().isSilent(id) || execution.clusterLoad().isCordoned(id))
+            .filter(
+                id ->
+                    execution.clusterLoad().isSilent(id) || execution.clusterLoad().isCordoned(id))
             .toList();
     if (away.size() < workers.size()) {
       workers.removeAll(away);
@@ -188,7 +190,10 @@ public final class CopyInputLoader {
         return sent.outcome().get(WATCH.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
         // A frozen worker falls silent, but one whose disk hangs does not.
-        boolean seemsHung = (execution.clusterLoad().isSilent(sent.worker()) || System.nanoTime() - since >= HUNG.toNanos()) && workers.size() > 1;
+        boolean seemsHung =
+            (execution.clusterLoad().isSilent(sent.worker())
+                    || System.nanoTime() - since >= HUNG.toNanos())
+                && workers.size() > 1;
         if (seemsHung || !workers.contains(sent.worker())) {
           break;
         }

@@ -1,9 +1,8 @@
 package io.stowage.coordinator.lifecycle;
 
-import com.google.common.reflect.Reflection;
-import io.stowage.protocol.engine.ClusterLoad;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -33,6 +32,7 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -370,7 +370,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
         return Reflection.newProxy(
             ClusterLoad.class,
             (_, method, arguments) ->
-                method.getName().equals("isSilent") ? silent.contains(arguments[0]) : method.invoke(real, arguments));
+                method.getName().equals("isSilent")
+                    ? silent.contains(arguments[0])
+                    : method.invoke(real, arguments));
       }
 
       @Override

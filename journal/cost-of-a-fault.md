@@ -50,6 +50,8 @@ All on a busy machine, in one run each. The changes were not timed apart.
 |---|---|---|---|
 | One death at 85% among 600 stand-ins: added time, over the healthy time | 0.85; 0.76 | **0.46** | 0.3 |
 | `bench late-fault`: what remains after a worker's death | 0.84; 0.66 | 0.43 | 0.45 |
+| A job of 20 s on 8 workers under rolling restarts, over its healthy time. With the cordon, only one restart fell into it. | Fails | 0.99 | 1.5 |
+| A job of 35 s on 4 workers under rolling restarts. It still failed before SIGTERM was announced. | Fails | Ends | Ends |
 
 **The first goal is missed.** It assumes that four workers repeat the dead one's four tasks of each stage. But each of those stages reads a table, whose slice has two other holders.
 They took 4.4, 8.5 and 8.8 s for the three stages, one after another, which is 0.40 of the job. The rest is a fifth round of the last stage, whose 2,400 tasks now had 599 workers.

@@ -17,6 +17,9 @@ Once `GRANT ... ON ALL TABLES IN SCHEMA public` stopped covering later tables, u
 
 **Wrong guess.** The kept rows of a dropped table were first compared with the table's version, in the belief that versions and jobs are numbered together. They are not, and a test showed the leak.
 
+**What a tester found.** A member could SET ROLE, give the role a password and log in as it after a REVOKE. PostgreSQL allows that statement too, but its roles start as NOLOGIN.
+Three system tables went by the login's rights under SET ROLE, and the job API gave its latest page again after a REVOKE. All are fixed.
+
 ## Logins from a directory
 All of this was reasoned. `DirectoryLoginTest` runs it against Debian's slapd.
 
@@ -32,5 +35,7 @@ All of this was reasoned. `DirectoryLoginTest` runs it against Debian's slapd.
 The method of authentication tells a stranger whether a name is a local user's.
 
 ## What is left
+- A cursor on a view goes on when the view's owner loses a role, as it does after any REVOKE.
+- `pg_default_acl` leaves out the creator's own rights.
 - `information_schema` has no `applicable_roles` or `enabled_roles`.
 - The limit on grants is not checked when default privileges add to them. The limit on the catalog's memory is.

@@ -27,3 +27,5 @@ Three cases were left: the query by itself, a table that only a function names, 
 What a function's body reads is known only from the bound plan, and a repeat may no longer be able to bind it. So under a key such a query is bound once more, and refused if it scans anything but system tables.
 
 **Test.** `KeptRepliesTest.suchQueriesKeepTheirRowsAndTheWriteAfterThemRunsOnce` and `aTableThatOnlyAFunctionNamesBesideASystemTableIsRefused`.
+
+A tester then found that files beside a system table counted as nothing, since the binding was skipped for queries without a user's function. They now count as a table does, and every other such query is bound (`KeptRepliesTest.aFileBesideASystemTableIsKeptToo`).

@@ -212,7 +212,8 @@ public final class AccessCommandExecutor {
   }
 
   private void alter(CatalogUser actor, AccessCommand.AlterUser alter, JobRecord job) {
-    if (!alter.name().equals(actor.name())
+    // A member who gave its role a password would keep that role for good.
+    if (!alter.name().equals(job.submission().user())
         || alter.superuser().or(alter::noLogin).or(alter::noInherit).or(alter::ldap).isPresent()
         || !alter.limits().isEmpty()) {
       requireSuperuser(actor, "change more than their own password");

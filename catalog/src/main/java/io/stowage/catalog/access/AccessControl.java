@@ -539,6 +539,7 @@ public final class AccessControl {
     CatalogUser login = requireLogin(principal);
     return new SystemTableVisibility(
         login.withLogin(login.password(), user.superuser()),
+        principal.role(),
         has(user, Privilege.SELECT, Privilege.JOBS),
         tablesOpenTo(user, _ -> true, nameOf, hasSchemas),
         tablesOpenTo(

@@ -1,6 +1,7 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.PastTableName;
 import java.util.Optional;
 import java.util.Set;
@@ -8,6 +9,7 @@ import java.util.Set;
 /**
  * Decides which rows of the system tables a user is shown.
  *
+ * @param user who has logged in. She is a superuser here only if her current role is one.
  * @param tables the tables that the user owns or has a privilege on, or empty if that is true of
  *     all tables
  * @param readable the tables whose rows the user may read, or empty if the user may read all tables
@@ -15,6 +17,7 @@ import java.util.Set;
  */
 public record SystemTableVisibility(
     CatalogUser user,
+    Optional<String> role,
     boolean allJobs,
     Optional<Set<String>> tables,
     Optional<Set<String>> readable,
@@ -22,7 +25,12 @@ public record SystemTableVisibility(
   /** The admin sees everything, so the catalog need not be asked. */
   public static final SystemTableVisibility OF_ADMIN =
       new SystemTableVisibility(
-          CatalogUser.ADMIN, true, Optional.empty(), Optional.empty(), Set.of());
+          CatalogUser.ADMIN, Optional.empty(), true, Optional.empty(), Optional.empty(), Set.of());
+
+  /** Whose rights count. */
+  public UserIdentity reader() {
+    return user.principal().actingAs(role);
+  }
 
   public boolean includes(JobRecord job) {
     return allJobs || user.submitted(job);

@@ -82,6 +82,6 @@ record ListingSnapshot(
   }
 
   private boolean isOf(UserIdentity user) {
-    return visibility.user().principal().equals(user.login());
+    return visibility.reader().equals(user);
   }
 }

@@ -24,7 +24,7 @@ public final class JobProgressBar {
   private static final String UNFINISHED_JOBS =
       """
       SELECT sql_text, percent_done, waiting_for, scanned_rows, queued_ms + running_ms AS elapsed_ms
-      FROM system.jobs WHERE state IN ('queued', 'running') AND user_name = current_user ORDER BY id DESC LIMIT 100""";
+      FROM system.jobs WHERE state IN ('queued', 'running') AND user_name = session_user ORDER BY id DESC LIMIT 100""";
 
   private final CoordinatorConnector coordinators;
   private final ProgressLine line;

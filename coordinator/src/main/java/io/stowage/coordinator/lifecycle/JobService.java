@@ -231,14 +231,13 @@ public final class JobService implements StatementExecutor, AutoCloseable {
       return false;
     }
     PlanningSnapshot snapshot = context.snapshot(planned, query.jobSettings(), query.now());
-    return !snapshot.views().isEmpty()
-        && context
-            .inPlanningTime(() -> snapshot.binder().bind(planned, query.parameters()))
-            .nodes()
-            .anyMatch(
-                node ->
-                    node.operator() instanceof Scan scan
-                        && SystemTableScanInliner.find(scan.table()).isEmpty());
+    return context
+        .inPlanningTime(() -> snapshot.binder().bind(planned, query.parameters()))
+        .nodes()
+        .anyMatch(
+            node ->
+                node.operator() instanceof Scan scan
+                    && SystemTableScanInliner.find(scan.table()).isEmpty());
   }
 
   @Override

@@ -13,7 +13,7 @@ public final class KeyMismatchException extends StowageException {
 
   /** The reason that is given if the contexts differ. */
   public static final String OTHER_CONTEXT =
-      "a different time zone, search path or temporary table, or different rows in a COPY";
+      "a different time zone, search path, role or temporary table, or different rows in a COPY";
 
   private static final long serialVersionUID = 1;
 

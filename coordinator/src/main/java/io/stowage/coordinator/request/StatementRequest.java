@@ -2,8 +2,10 @@ package io.stowage.coordinator.request;
 
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.SqlStatement;
@@ -141,7 +143,10 @@ public record StatementRequest(
 
   public static boolean readsOnlySystemTables(SqlStatement statement) {
     return statement.reads().stream()
-        .allMatch(name -> isSystemTable(name) || name.endsWith(ObjectNames.FUNCTION_MARK));
+            .allMatch(name -> isSystemTable(name) || name.endsWith(ObjectNames.FUNCTION_MARK))
+        && TokenCursor.of(statement.text()).takeUntil(_ -> false).stream()
+            .noneMatch(
+                token -> token.isName() && ExternalTableName.FUNCTIONS.contains(token.value()));
   }
 
   private static boolean isSystemTable(String name) {

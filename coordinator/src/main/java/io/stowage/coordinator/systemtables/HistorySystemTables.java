@@ -80,14 +80,14 @@ final class HistorySystemTables {
                   .catalog()
                   .call(
                       new CatalogQuery.FindUnerasedCopies(
-                          pushdown.visibility().user().principal(), Optional.empty()))
+                          pushdown.visibility().reader(), Optional.empty()))
                   .stream());
 
   private HistorySystemTables() {}
 
   private static Stream<HistoryEntry> entries(
       SystemTableSources sources, SystemTablePushdown pushdown) {
-    UserIdentity user = pushdown.visibility().user().principal();
+    UserIdentity user = pushdown.visibility().reader();
     List<String> names = pushdown.texts("name");
     return names.isEmpty()
         ? entries(sources.catalog(), user, Optional.empty())

@@ -22,7 +22,7 @@ final class LocationsSystemTable {
           (sources, pushdown) ->
               sources
                   .catalog()
-                  .call(new CatalogQuery.ListLocations(pushdown.visibility().user().principal()))
+                  .call(new CatalogQuery.ListLocations(pushdown.visibility().reader()))
                   .stream());
 
   private LocationsSystemTable() {}

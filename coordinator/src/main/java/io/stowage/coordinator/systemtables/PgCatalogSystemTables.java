@@ -29,8 +29,7 @@ final class PgCatalogSystemTables {
         IntStream.range(0, fields.size())
             .mapToObj(i -> new SystemTable.Attribute<List<Value>>(fields.get(i), row -> row.get(i)))
             .toList(),
-        (sources, pushdown) ->
-            rows(name, sources.catalog(), pushdown.visibility().user().principal()));
+        (sources, pushdown) -> rows(name, sources.catalog(), pushdown.visibility().reader()));
   }
 
   /**

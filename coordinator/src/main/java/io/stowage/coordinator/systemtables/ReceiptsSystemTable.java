@@ -109,8 +109,7 @@ final class ReceiptsSystemTable {
 
   private static String stateOf(String name, Catalog catalog, SystemTableVisibility reader) {
     return JobReceipt.isExport(name)
-        ? ExportStates.of(
-            name, catalog.call(new CatalogQuery.ListLocations(reader.user().principal())))
+        ? ExportStates.of(name, catalog.call(new CatalogQuery.ListLocations(reader.reader())))
         : catalog.call(new CatalogQuery.ReadObjectState(name));
   }
 

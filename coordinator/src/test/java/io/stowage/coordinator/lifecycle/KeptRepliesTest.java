@@ -10,13 +10,17 @@ import io.stowage.model.error.StowageException;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.statement.SqlStatement;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -105,6 +109,20 @@ class KeptRepliesTest extends InMemoryClusterTestBase {
 
     assertThat(client.run("SELECT listed() FROM system.tables WHERE name = 't'")).isEqualTo("1");
     assertThat(client.error(query)).startsWith("0A000");
+  }
+
+  @Test
+  void aFileBesideASystemTableIsKeptToo(@TempDir Path inbox) throws IOException {
+    Path file = inbox.toRealPath().resolve("n.csv");
+    SessionTestClient admin = cluster.first().connect("admin");
+    admin.run("CREATE LOCATION inbox '%s'".formatted(inbox.toRealPath()));
+    for (String value : List.of("1", "2")) {
+      Files.writeString(file, "n\n" + value + "\n");
+      assertThat(
+              admin.message(
+                  KEY + "SELECT DISTINCT n FROM read_csv('%s'), system.tables".formatted(file)))
+          .isEqualTo("1");
+    }
   }
 
   @Test

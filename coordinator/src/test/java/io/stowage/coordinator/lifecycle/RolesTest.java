@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.coordinator.session.ResultPermit;
 import io.stowage.model.access.BuiltInUsers;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -114,6 +115,30 @@ class RolesTest extends InMemoryClusterTestBase {
     assertThat(admin.run("SELECT name FROM system.tables")).isEqualTo("t");
     assertThat(admin.error("TABLE secret")).startsWith(DENIED);
     assertThat(admin.error("CREATE USER other")).startsWith(DENIED);
+  }
+
+  @Test
+  void aMemberCannotGiveItsRoleAPassword() {
+    assertThat(eve.error("SET ROLE finance; ALTER ROLE finance PASSWORD 'mine'"))
+        .startsWith(DENIED);
+    eve.run("ALTER USER eve PASSWORD 'her own'");
+  }
+
+  @Test
+  void systemTablesShowWhatTheRoleMaySee() {
+    client.run("CREATE TABLE secret AS TABLE t; CREATE SCHEMA s; CREATE TABLE s.u AS TABLE t");
+    client.run(
+        "GRANT SELECT ON ALL TABLES IN SCHEMA public, s TO eve; GRANT USAGE ON SCHEMA s TO eve");
+    String listed = "SELECT DISTINCT name FROM system.table_history ORDER BY 1";
+    assertThat(eve.run(listed)).isEqualTo("s.u\nsecret\nt");
+
+    for (SessionTestClient reader : List.of(eve, admin)) {
+      assertThat(reader.run("SET ROLE finance; " + listed)).isEqualTo("t");
+      assertThat(
+              reader.run(
+                  "SELECT tablename FROM pg_tables, system.users WHERE schemaname IN ('public', 's') AND name = 'eve'"))
+          .isEqualTo("t");
+    }
   }
 
   @Test

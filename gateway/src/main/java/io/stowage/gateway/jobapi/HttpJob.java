@@ -120,6 +120,7 @@ final class HttpJob {
           SqlState.OBJECT_IN_USE, "another request is fetching this job's rows; try again");
     }
     try {
+      boolean isRepeat = number < nextPage;
       if (number == nextPage && state instanceof HttpJobState.Ready(ResultRowStream rows)) {
         failOnError(() -> fetchPage(rows));
       }
@@ -135,6 +136,9 @@ final class HttpJob {
             SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
             "the job has no page %d to fetch; wait until it is ready, and fetch its pages in order from 0"
                 .formatted(number));
+      }
+      if (isRepeat) {
+        session.permitForLatestResult().require();
       }
       return latestPage;
     } finally {

@@ -396,11 +396,17 @@ final class AccessCommandParser {
    */
   private List<String> tables(boolean revokes) {
     if (tokens.accept("all", "tables")) {
-      return tokens.accept("in", "schema")
-          ? Stream.of(TargetNameParser.schema(tokens))
-              .filter(schema -> !(revokes && schema.equals(Privilege.PUBLIC_SCHEMA)))
-              .toList()
-          : List.of();
+      List<String> schemas =
+          tokens.accept("in", "schema")
+              ? commaSeparated(() -> TargetNameParser.schema(tokens))
+              : List.of();
+      if (!revokes || !schemas.contains(Privilege.PUBLIC_SCHEMA)) {
+        return schemas;
+      }
+      if (schemas.size() > 1) {
+        throw tokens.peek().unsupported("this REVOKE", "name public in a statement of its own");
+      }
+      return List.of();
     }
     tokens.accept("table");
     return commaSeparated(

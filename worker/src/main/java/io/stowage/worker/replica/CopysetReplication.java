@@ -26,7 +26,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -51,8 +50,7 @@ final class CopysetReplication {
   private static final int WRITER_PARALLEL_COPIES = 2;
 
   /** A transfer to a silent worker fails at once, so the next one must not follow at once. */
-  private static final Executor AFTER_A_PAUSE =
-      CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Thread::startVirtualThread);
+  private static final long SILENT_RETRY_MILLIS = 200;
 
   private final ReplicaSender sender;
   private final WorkerId self;
@@ -274,7 +272,10 @@ final class CopysetReplication {
 
   private void send(Hop hop) {
     if (fellSilent.contains(hop.to())) {
-      AFTER_A_PAUSE.execute(() -> sendAlone(hop));
+      var _ =
+          new CompletableFuture<Hop>()
+              .completeOnTimeout(hop, SILENT_RETRY_MILLIS, TimeUnit.MILLISECONDS)
+              .thenAcceptAsync(this::sendAlone, Thread::startVirtualThread);
     } else {
       sendAlone(hop);
     }

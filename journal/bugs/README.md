@@ -207,7 +207,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-copy-replaces-file-that-appears-last`](night-copy-replaces-file-that-appears-last.md). A rerun's COPY replaced files that appeared after its last check.
 - [`night-copy-without-overwrite-erases-next-nights-export`](night-copy-without-overwrite-erases-next-nights-export.md). A COPY without OVERWRITE erased the next night's export.
 - [`night-corrected-alter-reloads-into-altered-table`](night-corrected-alter-reloads-into-altered-table.md). A corrected ALTER TABLE had the rows loaded under the wrong one.
-- [`night-corrected-copy-reads-its-own-export`](night-corrected-copy-reads-its-own-export.md). A corrected COPY reads its own earlier export (open).
+- [`night-corrected-copy-reads-its-own-export`](night-corrected-copy-reads-its-own-export.md). A corrected COPY read its own earlier export.
 - [`night-corrected-export-url-doubles-rows`](night-corrected-export-url-doubles-rows.md). A job ran again on the export of a corrected COPY.
 - [`night-corrected-index-fails-for-good`](night-corrected-index-fails-for-good.md). A corrected CREATE INDEX met its former index.
 - [`night-corrected-load-doubles-rows`](night-corrected-load-doubles-rows.md). A corrected load was added to the rows of its first spelling.
@@ -222,7 +222,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-drop-index-runs-out-of-order`](night-drop-index-runs-out-of-order.md). A night sent DROP INDEX before the statements above it.
 - [`night-earlier-file-saves-new-rows`](night-earlier-file-saves-new-rows.md). A file that was to save a table ran after the file that replaced it.
 - [`night-export-beside-input-hides-corrections`](night-export-beside-input-hides-corrections.md). An export near an input hid the corrections of that input.
-- [`night-export-in-doubt-taken-for-late-file`](night-export-in-doubt-taken-for-late-file.md). An export in doubt is taken for a late file once its URL is corrected (open).
+- [`night-export-in-doubt-taken-for-late-file`](night-export-in-doubt-taken-for-late-file.md). An export in doubt was taken for a late file once its URL was corrected.
 - [`night-finished-late-erases-next-nights-rows`](night-finished-late-erases-next-nights-rows.md). A night that was finished late erased the next one's rows.
 - [`night-iceberg-backfill-stale-by-its-own-later-dates`](night-iceberg-backfill-stale-by-its-own-later-dates.md). A backfill into Iceberg is stale because of its own later dates.
 - [`night-iceberg-if-not-exists-keeps-old-rows`](night-iceberg-if-not-exists-keeps-old-rows.md). IF NOT EXISTS kept an Iceberg table's old rows.

@@ -1,18 +1,18 @@
-# A corrected COPY reads its own earlier export (open)
+# A corrected COPY read its own earlier export
 
 **Found by.** A model that tested the last fixes of nights and eviction.
 
-**How it showed.** A COPY that merges a folder's files into that folder wrote each row twice once its URL was corrected, with the exit code 0.
+**How it showed.** A COPY that merges a folder's files into that folder wrote each row twice once its URL was corrected, with the exit code 0. If an earlier COPY's URL was corrected to outside the input, `--rerun TABLE` still read the old export.
 
-**Cause.** A COPY with another URL counts as a new job, and a job's first run is not checked against the night's withdrawn exports.
+**Cause.** A COPY with another URL counts as a new job, and a job's first run was not checked against the night's withdrawn exports. Other jobs were checked only if the export had come after them.
 
-**Fix.** **None,** and none was tried.
+**Fix.** [Exports belong to the night](../night-exports.md), and every job that is going to list files is checked against them.
 
-**Test.** The script of this name, an expected failure.
+**Test.** `NightChangesTest.norDoesACorrectedCopyReadItsOwn`, the three tests after it, and `ExportingNightsFuzzTest`.
 
-The same model saw these, and wrote no script:
+The same model saw that `stowage run` repeated a final 40003 for ten minutes. It now stops once `system.jobs` shows that the job has ended so.
 
-- If an earlier COPY's URL is corrected to outside the input, `--rerun TABLE` still reads the old export.
-- `stowage run` repeats a final 40003 for what the code says is ten minutes.
+It also saw two cases of job keys, and wrote no script:
+
 - The repeat of `SET job_key; BEGIN;` a query of a table and a system table`; ROLLBACK; INSERT` gets 40003, "has been committed". The row is stored once.
 - If a keyed transaction has that query and `SELECT 1`, and is committed, the INSERT after it has no key, and its repeat runs again.

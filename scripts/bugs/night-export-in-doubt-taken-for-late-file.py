@@ -1,12 +1,9 @@
-# Open: rank 3.
 """Wrong answer: if a night's COPY into its own input ends with "its output may exist" and its URL is then corrected, the load runs again on that export and doubles its rows, with the exit code 0.
 
 Promise: P83 and P131; docs/nights.md (a new file of "a later COPY that has since been corrected or removed" is no correction).
 Cause: ExternalChanges.orphanedExports knows withdrawn COPYs by their receipts, and one whose outcome is unknown has none.
 """
-import subprocess
-
-from _files import S3, wait_until
+from _files import S3
 from _session import column, said, script
 from harness import cluster, expect, main
 
@@ -24,16 +21,16 @@ def reproduce() -> None:
             store.before = lambda operation, key, export=export: 403 if key == export and operation in ('HEAD', 'GET') else None
             store.after = lambda operation, key, export=export, answers=answers: next(answers, None) if key == export and operation == 'COMPLETE' else None
             path = script(c, f'{name}.sql', NIGHT.format(name, 'in/all.csv'))
-            with subprocess.Popen(['./stowage', 'run', '--dir', c.dir, '--night', name, path], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as first:
-                try:
-                    ended = wait_until(lambda name=name: s.rows("SELECT state FROM system.jobs WHERE sql_text LIKE %s AND state IN ('done', 'failed')", (f'COPY {name} %',)), 300)
-                finally:
-                    # It would ask for the unknown outcome for ten minutes.
-                    first.terminate()
+            c.stowage('run', '--night', name, path, check=False)
+            ended = s.rows('SELECT state FROM system.jobs WHERE sql_text LIKE %s', (f'COPY {name} %',))
             if ended != [(state,)] or export not in store.objects:
                 raise RuntimeError(f'the COPY has not ended as planned: {ended}')
 
             store.before = lambda operation, key: None
+            night = c.stowage('run', '--night', name, path, '--rerun', name, check=False)
+            got = column(s, f'SELECT kg FROM {name}')
+            expect(f'{name}: a rerun of the load does not read the export', got == [5], f'got {got}; {said(night)}')
+
             night = c.stowage('run', '--night', name, script(c, f'{name}.sql', NIGHT.format(name, 'all.csv')), check=False)
             got = column(s, f'SELECT kg FROM {name}')
             expect(f'{name}: the table has its row once', got == [5], f'got {got}; {said(night)}')

@@ -323,6 +323,53 @@ final class NightChangesTest {
   }
 
   @Test
+  void norDoesACorrectedCopyReadItsOwn() throws Exception {
+    String night = "COPY (SELECT kg FROM read_csv('@/in/*.csv')) TO '@/%s' (HEADER)";
+    run(night.formatted("in/all.csv")).succeeded();
+    assertStale(run(night.formatted("all.csv")), "would read .*in/all.csv");
+    assertThat(folder.resolve("all.csv")).doesNotExist();
+
+    Files.delete(folder.resolve("in/all.csv"));
+    runAndRunAgain(night.formatted("all.csv"));
+    assertThat(kilosOf("read_csv('@/all.csv')")).containsExactly("5");
+  }
+
+  @Test
+  void aJobThatHasReadAWithdrawnExportIsStaleUntilItIsLetReadThat() throws Exception {
+    String night = "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER);\n" + LOAD.formatted("'@/in'");
+    run(night).succeeded();
+    String corrected = night.replace("in/x.csv", "x.csv");
+    assertThat(run(corrected, "--rerun=t").failed()).containsPattern("would read .*in/x.csv");
+    assertStale(run(corrected), "would read .*in/x.csv");
+
+    run(corrected, "--rerun=night.sql:2").succeeded();
+    assertNothingToDo(corrected);
+    assertThat(kilosOf("t")).containsExactly("5", "7");
+  }
+
+  @Test
+  void anAddedLoadDoesNotReadTheExportOfALaterJob() throws Exception {
+    String export = "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER)";
+    run(export).succeeded();
+    assertThat(run(LOAD.formatted("'@/in'") + export, "--rerun=night.sql:1").failed())
+        .contains("goes on to replace");
+  }
+
+  @Test
+  void aCorrectedCopyDoesNotReadTheLaterExportOfAFileThatIsLeftOut() throws Exception {
+    String night = "COPY (SELECT kg FROM read_csv('@/in')) TO '@/one.csv' (HEADER)";
+    Path export = file("export", "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER)");
+    cluster.stowage("run", "--night=monday", file("night", night), export).succeeded();
+    assertStale(run(night.replace("one.csv", "two.csv")), "would read .*in/x.csv");
+  }
+
+  @Test
+  void theNoticesOfAJobArePrinted() throws Exception {
+    Files.writeString(folder.resolve("in/a.csv"), "kg\n1\n2\n3\n007\n");
+    assertThat(run(LOAD.formatted("'@/in'")).err()).containsPattern("Notice for .*night.sql:1: ");
+  }
+
+  @Test
   void norIsTheExportOfAFileThatTheCommandLeavesOut() throws Exception {
     String load = LOAD.formatted("'@/in'");
     Path export = file("export", "COPY t TO '@/in/all.csv' (HEADER)");

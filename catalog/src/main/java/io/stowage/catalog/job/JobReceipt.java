@@ -42,6 +42,9 @@ public record JobReceipt(
   /** The state of an object that cannot be looked at. No write leaves it. */
   public static final String UNKNOWN = "unknown";
 
+  /** What a COPY may have left where nobody has seen it. No later look finds this state. */
+  public static final String UNSEEN = "unseen";
+
   /**
    * What stands before the URL of a COPY's target, whose states the coordinators take. No table's
    * name starts with a dot.

@@ -185,6 +185,18 @@ public record ReceiptWriter(Namespace names) {
         List.of());
   }
 
+  /**
+   * Notes the target of a COPY before anything appears there, so that its night knows the export
+   * even if the job's outcome is never known.
+   */
+  public JobRecord exporting(JobRecord job) {
+    return switch (job.publication().orElseThrow()) {
+      case Publication.SingleFile _, Publication.Folder _ ->
+          published(exported(job, JobReceipt.UNSEEN));
+      case Publication.IcebergSnapshot _, Publication.IcebergRename _ -> job;
+    };
+  }
+
   /** Notes the state in which a COPY has left its target. */
   public static JobRecord exported(JobRecord job, String state) {
     if (job.receipt().isEmpty() || job.publication().isEmpty()) {

@@ -16,6 +16,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ final class JobCommandProcessor {
   private final StagedFileStore stagedFiles;
   private final AttemptRegistry attempts;
   private final JobEnder ender;
+  private final NodeRegistry nodes;
   private final AttemptStarter starter;
   private final JobTakeovers takeovers;
   private final VersionFiveKeys oldKeys;
@@ -44,6 +46,7 @@ final class JobCommandProcessor {
       AttemptStarter starter,
       JobTakeovers takeovers) {
     jobStore = stores.jobStore();
+    nodes = stores.nodes();
     accessControl = stores.accessControl();
     workspaces = stores.workspaces();
     stagedFiles = stores.stagedFiles();
@@ -130,7 +133,11 @@ final class JobCommandProcessor {
       if (jobStore.unfinished().stream()
           .flatMap(other -> other.publication().stream())
           .noneMatch(other -> other.url().equals(publication.url()))) {
-        jobStore.update(job.publishing(publication));
+        JobRecord started = job.publishing(publication);
+        jobStore.update(
+            nodes.clusterVersion() >= SoftwareRelease.RECORDED_EXPORTS_VERSION
+                ? new ReceiptWriter(workspaces.namespaceOf(job.submission())).exporting(started)
+                : started);
       }
     }
     return jobStore.get(job.id());

@@ -79,16 +79,27 @@ final class ExternalChanges {
         .toList();
   }
 
+  boolean mayBePublished(int job) {
+    return night.ledger().history().sendingsOf(night.job(job)).values().stream()
+        .anyMatch(it -> it.isDone() || it.isUnfinished() || it.isInDoubt());
+  }
+
   /** Whether a job, or an earlier spelling of it, may have been published. */
   private boolean mayHaveWritten(int job) {
-    return night.ledger().history().sendingsOf(night.job(job)).values().stream()
-            .anyMatch(it -> it.isDone() || it.isUnfinished() || it.isInDoubt())
+    return mayBePublished(job)
         || night.footprint(job).writes.keySet().stream()
             .flatMap(name -> night.ledger().ownWrites(name).stream())
             .anyMatch(night::isOrphan);
   }
 
   Optional<String> changeOfInputs(int job, SendingLabel label) throws SQLException {
+    long done = night.lastDone(job).orElseThrow().id();
+    List<String> withdrawn =
+        orphanedExportsListedBy(
+            job, it -> night.isWithdrawn(it) && it.receipt().orElseThrow().job() < done);
+    if (!withdrawn.isEmpty() && !digestOf(withdrawn).equals(label.withdrawnExports())) {
+      return Optional.of("it has read the export of a COPY that was corrected or removed");
+    }
     SetMultimap<String, Integer> writers = possibleOverwritersOf(job);
     Set<String> unwritten = new HashSet<>(writers.keySet());
     unwritten.removeIf(mark -> writers.get(mark).stream().anyMatch(this::mayHaveWritten));
@@ -123,24 +134,40 @@ final class ExternalChanges {
   }
 
   /**
-   * The URL of an export that a job would read, although its COPY has left the files and either
-   * came after the job or may be about to be written under another URL.
+   * The URL of an export of the night that a job would read, although no COPY before it writes
+   * that. A file that the command leaves out keeps its place before or after the job.
    */
   Optional<String> orphanedExportReadBy(int job) throws SQLException {
-    boolean followsNewWriter = writersFor(job).anyMatch(writer -> !night.isDone(writer));
-    List<String> exports =
-        orphanedExports(job)
-            .filter(it -> cameAfter(job, it.name()) || (followsNewWriter && night.isWithdrawn(it)))
-            .map(Change::name)
-            .toList();
-    for (String export : exports) {
-      for (ExternalInput input : ExternalInputs.of(night.job(job))) {
+    return orphanedExportsListedBy(job, it -> night.isWithdrawn(it) || cameAfter(job, it.name()))
+        .stream()
+        .findFirst();
+  }
+
+  /** For the {@link SendingLabel} of a job that the user has let read such exports. */
+  String digestOfWithdrawnExports(int job) throws SQLException {
+    return digestOf(orphanedExportsListedBy(job, night::isWithdrawn));
+  }
+
+  private static String digestOf(List<String> urls) {
+    return ExternalInputs.digestOf(String.join("\0", urls));
+  }
+
+  /** The URLs of those that pass a test and are among a job's files. */
+  private List<String> orphanedExportsListedBy(int job, Predicate<Change> counts)
+      throws SQLException {
+    List<ExternalInput> inputs = ExternalInputs.of(night.job(job));
+    if (inputs.isEmpty()) {
+      return List.of();
+    }
+    List<String> urls = new ArrayList<>();
+    for (String export : orphanedExports(job).filter(counts).map(Change::name).toList()) {
+      for (ExternalInput input : inputs) {
         if (lists(job, input, export)) {
-          return Optional.of(export.substring(JobReceipt.EXPORT.length()));
+          urls.add(export.substring(JobReceipt.EXPORT.length()));
         }
       }
     }
-    return Optional.empty();
+    return urls;
   }
 
   private boolean lists(int job, ExternalInput input, String export) throws SQLException {
@@ -166,10 +193,23 @@ final class ExternalChanges {
     return night.ledger().history().sendingsOf(night.job(job)).values().stream()
             .filter(EarlierJob::isDone)
             .anyMatch(it -> it.id() < written)
-        || night.footprint(job).writes.keySet().stream()
+        || possibleEarlierSpellingsOf(job).anyMatch(it -> it.job() <= written);
+  }
+
+  /** A job that has yet to run may be the correction of any that has left its file. */
+  private Stream<NightReceipt> possibleEarlierSpellingsOf(int job) {
+    Set<String> targets = night.footprint(job).writes.keySet();
+    String file = night.job(job).fileDigest();
+    return (night.isDone(job) ? targets : night.ledger().names())
+        .stream()
             .flatMap(name -> night.ledger().ownWrites(name).stream())
             .filter(night::isWithdrawn)
-            .anyMatch(it -> it.receipt().orElseThrow().job() <= written);
+            .flatMap(
+                change ->
+                    change.receipt().stream()
+                        .filter(
+                            it ->
+                                targets.contains(change.name()) || it.label().file().equals(file)));
   }
 
   private static Set<String> marksOf(List<String> exports, ExternalInput input) {

@@ -68,7 +68,8 @@ record NightJobSender(
               ExternalInputs.digestOf(key),
               notes.firstRun(),
               job.subpartitionDigests(),
-              AttributeRule.digestsOf(job));
+              AttributeRule.digestsOf(job),
+              planned.withdrawnExports());
       var receipt =
           new ReceiptRequest(
               states.discardableBy(planned.guard()),

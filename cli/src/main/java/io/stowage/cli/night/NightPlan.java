@@ -47,6 +47,7 @@ public record NightPlan(
    * @param millis how long it took the last time
    * @param sending the job as it is sent
    * @param context as in {@link SendingLabel}
+   * @param withdrawnExports likewise
    * @param mustBeCurrent whether an earlier run has begun it, perhaps before an input was corrected
    * @param isPassedOver whether it is stale, but keeps no job and no later date from running
    * @param isRecorded whether this night has the receipt of its last success
@@ -61,6 +62,7 @@ public record NightPlan(
       ScriptJob sending,
       String context,
       List<ExternalInput> watchedInputs,
+      String withdrawnExports,
       DiscardGuard guard,
       UnseenSubpartitions unseen,
       List<KeptColumns> keptColumns,
@@ -138,6 +140,7 @@ public record NightPlan(
               reruns.sendingOf(job),
               night.contextOf(job),
               external.watchedInputsOf(job),
+              external.digestOfWithdrawnExports(job),
               reruns.guardOf(job),
               reruns.unseenBy(job),
               reruns.keptColumnsOf(job),

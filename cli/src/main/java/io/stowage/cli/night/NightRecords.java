@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.cli.night.NightHistory.EarlierJob;
+import io.stowage.model.error.SqlState;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -251,6 +252,14 @@ final class NightRecords {
         targets.stream().map(SqlQuoting::literal).toList(),
         " ORDER BY id DESC LIMIT " + 8 * NAMES_AT_ONCE,
         row -> new PastDuration(row.getString(1), row.getString(2), row.getLong(3)));
+  }
+
+  boolean hasEndedInDoubt(String key) throws SQLException {
+    return query(
+            "SELECT coalesce(error_code, '') FROM system.jobs WHERE user_name = current_user AND job_key = %s ORDER BY id DESC LIMIT 1"
+                .formatted(SqlQuoting.literal(key)),
+            row -> row.getString(1))
+        .contains(SqlState.STATEMENT_COMPLETION_UNKNOWN.code());
   }
 
   long rowsWrittenUnder(String key) throws SQLException {

@@ -285,12 +285,14 @@ final class RerunTrial {
         && night.step(job).needs().stream().anyMatch(need -> runs(need) && night.isDone(need))) {
       throw new ObstacleException(title(job) + " is still running; wait for it, or cancel it");
     }
-    if ((night.isDone(job) || replacesOrphan(job))
+    // Under the key of a sending that has not failed, the cluster reads nothing anew.
+    boolean listsAnew = night.isDone(job) || (own.isWrite() && !external.mayBePublished(job));
+    if (listsAnew
         && external.overwritersOf(job).stream()
-            .anyMatch(it -> night.isDone(it) || replacesOrphan(it))) {
+            .anyMatch(it -> external.mayBePublished(it) || replacesOrphan(it))) {
       throw new ObstacleException(title(job) + " reads files that the night goes on to replace");
     }
-    if ((night.isDone(job) || replacesOrphan(job)) && !isNamedByLine(job)) {
+    if (listsAnew && !isNamedByLine(job)) {
       Optional<String> export = external.orphanedExportReadBy(job);
       if (export.isPresent()) {
         throw new ObstacleException(

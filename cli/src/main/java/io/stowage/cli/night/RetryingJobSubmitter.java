@@ -12,6 +12,7 @@ import io.stowage.cli.client.SqlQuoting;
 import io.stowage.coordinator.request.AlreadyCommittedException;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RowsNotKeptException;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
@@ -20,6 +21,7 @@ import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -202,7 +204,8 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         if (sent && SqlErrorClassifier.leavesOutcomeUnknown(e)) {
           unsettled = Optional.of(e);
         }
-        boolean isTransient = SqlErrorClassifier.isWorthRetrying(e);
+        boolean isTransient =
+            SqlErrorClassifier.isWorthRetrying(e) && !(sent && hasEndedInDoubt(key, e));
         if (!isTransient || waited > patience.toMillis()) {
           // Only the answer to the job itself says what became of an earlier sending.
           throw sent && !isTransient ? e : unsettled.orElse(e);
@@ -210,6 +213,18 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       }
       waited += pause;
       Thread.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause * 3 / 2));
+    }
+  }
+
+  /** The key of such a job keeps the error, so asking again tells nothing more. */
+  private boolean hasEndedInDoubt(String key, SQLException error) {
+    if (!SqlState.STATEMENT_COMPLETION_UNKNOWN.code().equals(error.getSQLState())) {
+      return false;
+    }
+    try (Connection connection = coordinators.connect()) {
+      return new NightRecords(connection).hasEndedInDoubt(key);
+    } catch (SQLException _) {
+      return false;
     }
   }
 
@@ -270,7 +285,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     long rows = 0;
     try {
       for (SqlStatement next : job.statements()) {
-        rows += execute(connection, next);
+        rows += execute(connection, next, job.origin());
       }
     } catch (SQLException e) {
       connection.close();
@@ -287,7 +302,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     return rows;
   }
 
-  private static long execute(Connection connection, SqlStatement next)
+  private static long execute(Connection connection, SqlStatement next, String origin)
       throws SQLException, IOException {
     try (Statement statement = connection.createStatement()) {
       if (next instanceof Select query && !ScriptJob.queriesCatalogs(query)) {
@@ -299,6 +314,11 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       }
       statement.setEscapeProcessing(false);
       statement.execute(next.text());
+      for (SQLWarning notice = statement.getWarnings();
+          notice != null;
+          notice = notice.getNextWarning()) {
+        System.err.println("Notice for %s: %s".formatted(origin, notice.getMessage()));
+      }
       return Math.max(0, statement.getLargeUpdateCount());
     } catch (SQLException e) {
       if (SqlErrorClassifier.raisedBy(RowsNotKeptException.ROUTINE, e).isPresent()

@@ -14,6 +14,7 @@ import java.util.List;
  * @param firstRun the first run that left its graph, or empty
  * @param subpartitions as {@link ScriptJob#subpartitionDigests}; none are kept if they are too many
  * @param attributes as {@link AttributeRule#digestsOf}; only the first are kept
+ * @param withdrawnExports those of corrected or removed COPYs that the user has let the job read
  */
 record SendingLabel(
     String file,
@@ -22,11 +23,13 @@ record SendingLabel(
     String key,
     String firstRun,
     List<String> subpartitions,
-    List<String> attributes) {
-  static final SendingLabel NONE = new SendingLabel("", "", "", "", "", List.of(), List.of());
+    List<String> attributes,
+    String withdrawnExports) {
+  static final SendingLabel NONE = new SendingLabel("", "", "", "", "", List.of(), List.of(), "");
   private static final int MOST_SUBPARTITIONS = 200;
   private static final int MOST_ATTRIBUTES = 20;
   private static final String ATTRIBUTE = "=";
+  private static final String EXPORTS = "^";
 
   static SendingLabel parse(String text) {
     List<String> parts = Splitter.on('/').splitToList(text);
@@ -37,12 +40,16 @@ record SendingLabel(
             parts.get(2),
             parts.get(3),
             parts.get(4),
-            parts.stream().skip(5).filter(it -> !it.startsWith(ATTRIBUTE)).toList(),
+            parts.stream()
+                .skip(5)
+                .filter(it -> !it.startsWith(ATTRIBUTE) && !it.startsWith(EXPORTS))
+                .toList(),
             parts.stream()
                 .skip(5)
                 .filter(it -> it.startsWith(ATTRIBUTE))
                 .map(it -> it.substring(1))
-                .toList())
+                .toList(),
+            parts.getLast().startsWith(EXPORTS) ? parts.getLast().substring(1) : "")
         : NONE;
   }
 
@@ -53,6 +60,9 @@ record SendingLabel(
       parts.addAll(subpartitions);
     }
     attributes.stream().limit(MOST_ATTRIBUTES).forEach(it -> parts.add(ATTRIBUTE + it));
+    if (!withdrawnExports.isEmpty()) {
+      parts.add(EXPORTS + withdrawnExports);
+    }
     return String.join("/", parts);
   }
 }

@@ -22,9 +22,6 @@ import java.util.function.Supplier;
  * stands for its size and version, and that of a folder for the COPYs whose files are in it.
  */
 public final class ExportStates {
-  /** What a COPY has left where it cannot look. No later look finds it. */
-  private static final String UNSEEN = "unseen";
-
   private ExportStates() {}
 
   /** The present state of what {@link JobReceipt#nameOfExport} has named. */
@@ -48,7 +45,7 @@ public final class ExportStates {
               .map(it -> read(ObjectStore.of(it), file.url(), true))
               .filter(
                   state -> !state.equals(JobReceipt.UNKNOWN) && !state.equals(JobReceipt.ABSENT))
-              .or(() -> Optional.of(UNSEEN));
+              .or(() -> Optional.of(JobReceipt.UNSEEN));
       case Publication.IcebergSnapshot _, Publication.IcebergRename _ -> Optional.empty();
     };
   }

@@ -22,7 +22,8 @@ import java.util.stream.Stream;
 
 /**
  * {@code system.job_receipts}. Of another user's job, it shows only the writes to tables that the
- * reader may use, and neither its key nor the name of its night.
+ * reader may use, and neither its key nor the name of its night. Of a job whose outcome is unknown,
+ * it shows only the export that may exist.
  */
 final class ReceiptsSystemTable {
   /** One read or write of a job. */
@@ -90,13 +91,13 @@ final class ReceiptsSystemTable {
             pushdown.texts("job_key").contains("") ? List.of() : pushdown.texts("job_key"),
             List.of(),
             List.of(),
-            List.of(JobState.DONE));
+            List.of(JobState.DONE, JobState.FAILED, JobState.CANCELLED));
     List<String> nights = pushdown.texts("night");
     SystemTableVisibility reader = pushdown.visibility();
     return sources
         .catalog()
         .jobs(new CatalogQuery.ListJobs(filter, false, false, CatalogQuery.MAX_PAGE))
-        .filter(job -> job.state() == JobState.DONE)
+        .filter(job -> job.state() == JobState.DONE || isInDoubt(job))
         .flatMap(
             job ->
                 ReceiptRequest.of(job.submission()).stream()
@@ -105,6 +106,10 @@ final class ReceiptsSystemTable {
                             usesOf(job, reader).stream()
                                 .map(use -> new ReceiptRow(job, request, use, reader, states))))
         .filter(row -> nights.isEmpty() || nights.contains(row.night()));
+  }
+
+  private static boolean isInDoubt(JobRecord job) {
+    return job.failure().filter(it -> it.state().leavesOutcomeUnknown()).isPresent();
   }
 
   private static String stateOf(String name, Catalog catalog, SystemTableVisibility reader) {
@@ -118,7 +123,8 @@ final class ReceiptsSystemTable {
     JobReceipt receipt =
         job.receipt().orElseGet(() -> new JobReceipt(0, Map.of(), 0, "", List.of()));
     List<Use> uses = new ArrayList<>();
-    if (isOwn) {
+    boolean isDone = job.state() == JobState.DONE;
+    if (isOwn && isDone) {
       uses.add(new Use("", "job", receipt.publishedAt(), "", ""));
       receipt
           .reads()
@@ -130,7 +136,8 @@ final class ReceiptsSystemTable {
             ? List.of(receipt.extent())
             : receipt.appendedTo().stream().map(JobReceipt.APPEND_TO::concat).toList();
     for (JobReceipt.Write write : receipt.writes()) {
-      if (isOwn || reader.includes(write.name())) {
+      if ((isDone || JobReceipt.isExport(write.name()))
+          && (isOwn || reader.includes(write.name()))) {
         for (String kind : kinds) {
           uses.add(
               new Use(write.name(), kind, receipt.publishedAt(), write.before(), write.after()));

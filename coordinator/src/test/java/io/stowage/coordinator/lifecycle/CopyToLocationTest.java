@@ -315,6 +315,16 @@ class CopyToLocationTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void theReceiptOfAnExportInDoubtNamesItsTarget() {
+    String copy =
+        "SET job_receipt = '*||monday'; SET job_key = 'k'; COPY (SELECT 'new') TO '@/report.csv'";
+    takeOverAsPublishingStarts(this::deleteThePendingRows, other -> other.error(at(copy)));
+    assertThat(error(copy)).contains("may exist");
+    assertThat(run("RESET ALL; SELECT name, state_after FROM system.job_receipts"))
+        .matches("[.]export:.*/report.csv[|]unseen");
+  }
+
+  @Test
   void norIsItIfSomebodyHasTouchedTheOldFile() throws IOException {
     Path file = write("report.csv", "old\n");
     cluster

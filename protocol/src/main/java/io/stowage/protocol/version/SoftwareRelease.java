@@ -124,6 +124,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which no COMMIT conflicts over what a function's body names. */
   public static final int LOOSE_FUNCTIONS_VERSION = 7;
 
+  /** The cluster version from which a receipt names its export before that is published. */
+  public static final int RECORDED_EXPORTS_VERSION = 8;
+
   private static final int VERSION = 8;
 
   public static final SoftwareRelease CURRENT =

@@ -190,3 +190,46 @@ ALTER TABLE retyped ALTER state TYPE varchar(9);
 INSERT INTO retyped VALUES (1, 'open'), (1, 'open') ON CONFLICT (id, lower(state)) WHERE state IN ('open', 'held') DO NOTHING;
 SELECT * FROM retyped;
 DROP TABLE retyped;
+
+-- A function without a form for integers goes on computing in doubles.
+CREATE TABLE retyped (id int, c int CHECK (round(c) <> 2));
+ALTER TABLE retyped ALTER c TYPE numeric;
+INSERT INTO retyped VALUES (1, 2.5);
+INSERT INTO retyped VALUES (1, 3.5);
+DROP TABLE retyped;
+CREATE TABLE retyped (id int, c int CHECK (sqrt(c) * sqrt(c) = c));
+ALTER TABLE retyped ALTER c TYPE numeric;
+INSERT INTO retyped VALUES (1, 0.1);
+INSERT INTO retyped VALUES (1, 2);
+DROP TABLE retyped;
+
+-- A cast ends once the column has had its type.
+CREATE TABLE retyped (id int, c smallint CHECK (greatest(c, 1) / 2 = 1));
+ALTER TABLE retyped ALTER c TYPE int;
+ALTER TABLE retyped ALTER c TYPE numeric;
+INSERT INTO retyped VALUES (1, 2);
+INSERT INTO retyped VALUES (1, 3);
+DROP TABLE retyped;
+CREATE TABLE retyped (id int, c varchar(6) CHECK (c LIKE 'a'));
+ALTER TABLE retyped ALTER c TYPE text;
+ALTER TABLE retyped ALTER c TYPE char(4);
+INSERT INTO retyped VALUES (1, 'a');
+DROP TABLE retyped;
+
+-- A remainder keeps the wider of its integers, and concat converts nothing.
+CREATE TABLE retyped (id int, c smallint CHECK (c % 2 = 1));
+ALTER TABLE retyped ALTER c TYPE numeric;
+INSERT INTO retyped VALUES (1, 2.5);
+INSERT INTO retyped VALUES (1, 2);
+DROP TABLE retyped;
+CREATE TABLE retyped (id int, c varchar(6) CHECK (concat(c, 'x') = 'ax'));
+ALTER TABLE retyped ALTER c TYPE char(4);
+INSERT INTO retyped VALUES (1, 'a');
+DROP TABLE retyped;
+
+-- An integer that is compared with an array's elements keeps its cast to their type.
+CREATE TABLE retyped (id int, c int CHECK (c = ANY (ARRAY[0.1, 2])));
+ALTER TABLE retyped ALTER c TYPE real;
+INSERT INTO retyped VALUES (1, 0.1);
+INSERT INTO retyped VALUES (1, 3);
+DROP TABLE retyped;

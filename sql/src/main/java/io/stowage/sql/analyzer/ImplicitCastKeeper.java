@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.expr.Column;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableConstraint;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.CharacterType;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
@@ -51,6 +52,18 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
       Set.of("=", "<>", "<", "<=", ">", ">=", "is not distinct from", "nullif");
   private static final Set<String> ARITHMETIC =
       Set.of("+", "-", "*", "/", "%", "^", "mod", "div", "power");
+
+  /** These have no form for integers, and take them as doubles unless an operand is a NUMERIC. */
+  private static final Set<String> OF_DOUBLES =
+      Set.of(
+          "^", "power", "pow", "sqrt", "exp", "ln", "log10", "round", "trunc", "floor", "ceil",
+          "ceiling", "sign");
+
+  /** These take operands of any type as they are. */
+  private static final Set<String> OF_ANY = Set.of("concat", "concat_ws", "format");
+
+  /** Unlike other operators, these have no forms for integers of two widths. */
+  private static final Set<String> REMAINDERS = Set.of("%", "mod");
 
   /** These convert their operands to the type of their result. */
   private static final Set<String> CHOICES = Set.of("coalesce", "greatest", "least");
@@ -104,6 +117,7 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
       }
       case Case it -> choice(it);
       case ArrayOfList it -> new ArrayOfList(it.token(), unified(it, it.elements()));
+      case Cast it when changesNothing(it) -> bound(it.operand());
       case Cast it -> new Cast(it.token(), bound(it.operand()), it.type());
       case PgCast it -> new PgCast(it.token(), bound(it.operand()), it.type());
       case ExpressionSyntax.TryCast it ->
@@ -122,6 +136,12 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
           ExpressionSyntax.NestedQuery _ ->
           node;
     };
+  }
+
+  /** PostgreSQL does not store such a cast, so a later type is not converted by it. */
+  private boolean changesNothing(Cast cast) {
+    return valueOf(cast.operand()).orElse(null) instanceof BoundExpression.Typed typed
+        && typed.expr().type().equals(cast.type());
   }
 
   private Comparison comparison(Comparison it) {
@@ -236,7 +256,15 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
     }
     var readings = new UntypedReadings(true);
     var _ = binder(readings).bind(node);
-    List<DataType> types = operands.stream().flatMap(each -> typeOf(each).stream()).toList();
+    List<DataType> types =
+        operands.stream()
+            .flatMap(each -> typeOf(each).stream())
+            .map(
+                type ->
+                    node instanceof AnyOfArray && type instanceof ArrayType array
+                        ? baseOf(array.element())
+                        : type)
+            .toList();
     List<ExpressionSyntax> result = new ArrayList<>();
     for (ExpressionSyntax operand : operands) {
       Optional<DataType> type = typeOf(operand);
@@ -259,12 +287,27 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
 
   /** The type in which PostgreSQL's function takes an operand, beside operands of these types. */
   private static DataType operandType(String function, DataType own, List<DataType> all) {
+    if (OF_ANY.contains(function)) {
+      return own;
+    }
+    if (REMAINDERS.contains(function) && all.stream().allMatch(DataType::isInteger)) {
+      return Stream.of(DataType.BIGINT, DataType.INTEGER)
+          .filter(all::contains)
+          .findFirst()
+          .orElse(own);
+    }
     boolean compares = COMPARISONS.contains(function);
     if (own.equals(CharacterType.VARCHAR)) {
       return compares && all.contains(CharacterType.BPCHAR) ? CharacterType.BPCHAR : DataType.TEXT;
     }
     if (own.equals(CharacterType.BPCHAR) && compares && all.contains(DataType.TEXT)) {
       return DataType.TEXT;
+    }
+    if (OF_DOUBLES.contains(function) && own.isInteger()) {
+      boolean hasPlaces = all.size() > 1 && (function.equals("round") || function.equals("trunc"));
+      if (!hasPlaces && !all.contains(NumericType.PLAIN)) {
+        return DataType.DOUBLE;
+      }
     }
     if ((compares || ARITHMETIC.contains(function))
         && (own.isInteger() || own instanceof NumericType)) {

@@ -268,7 +268,7 @@ public final class MembershipService implements CoordinatorApi {
       knownNodes = known;
     }
     return new MembershipStatus(
-        current, view.self().incarnation(), known.coordinators(), known.deadWorkers());
+        current, view.self().incarnation(), known.coordinators(), known.deadWorkers(), loadMonitor.healthTracker().silentWorkers());
   }
 
   private static KnownNodes knownNodesOf(ClusterTopology topology) {

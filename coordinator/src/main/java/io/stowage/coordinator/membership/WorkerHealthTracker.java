@@ -8,6 +8,7 @@ import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerHealth;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -40,6 +41,7 @@ final class WorkerHealthTracker {
   private record Observed(long incarnation, long heardAtTick, CordonState cordon, boolean silent) {}
 
   private final Map<WorkerId, Observed> observed = new ConcurrentHashMap<>();
+  private volatile List<WorkerId> silentAtLastTick = List.of();
   private long ticks;
 
   /** A late heartbeat of an earlier incarnation is ignored. */
@@ -77,6 +79,7 @@ final class WorkerHealthTracker {
       }
     }
     Set<WorkerId> silent = 2 * overdue.size() > serving ? Set.of() : overdue;
+    silentAtLastTick = silent.stream().sorted().toList();
     observed.replaceAll(
         (worker, it) ->
             it.silent() == silent.contains(worker)
@@ -88,6 +91,10 @@ final class WorkerHealthTracker {
     Duration unheard = TICK.multipliedBy(ticks - worker.heardAtTick());
     return unheard.compareTo(hasBusyLink ? SILENT_AFTER_ON_BUSY_LINK : SILENT_AFTER) > 0
         && unheard.compareTo(LONGEST_SILENCE) <= 0;
+  }
+
+  List<WorkerId> silentWorkers() {
+    return silentAtLastTick.stream().filter(worker -> healthOf(worker).silent()).toList();
   }
 
   WorkerHealth healthOf(WorkerId worker) {

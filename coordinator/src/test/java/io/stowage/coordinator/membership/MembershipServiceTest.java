@@ -2,6 +2,7 @@ package io.stowage.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.protocol.wire.MembershipMessageCodec;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.CoordinatorId;
@@ -126,6 +127,15 @@ class MembershipServiceTest {
     beat(a, workers);
     assertThat(health()).containsOnly("responsive");
     assertThat(catalog.topology().version()).isEqualTo(version);
+  }
+
+  @Test
+  void theReplyToAHeartbeatNamesTheSilentWorkersUntilTheyReturn() {
+    tick(3, workers.subList(0, 2));
+    var reply = a.heartbeat(workers.getFirst(), List.of(), WorkerLoad.IDLE);
+    assertThat(MembershipMessageCodec.decode(MembershipMessageCodec.encode(reply)).silentWorkers())
+        .containsExactly(workers.get(2).worker());
+    assertThat(a.heartbeat(workers.get(2), List.of(), WorkerLoad.IDLE).silentWorkers()).isEmpty();
   }
 
   @Test

@@ -55,12 +55,14 @@ public interface CoordinatorApi {
    * @param coordinators all that are alive
    * @param deadWorkers the workers that have been declared dead, whose answers nobody should wait
    *     for
+   * @param silentWorkers those whose heartbeats are overdue, and that may yet return
    */
   record MembershipStatus(
       boolean current,
       long coordinator,
       List<NodeAddress> coordinators,
-      List<WorkerId> deadWorkers) {}
+      List<WorkerId> deadWorkers,
+      List<WorkerId> silentWorkers) {}
 
   /**
    * The catalog's decision on which files a worker may delete.

@@ -139,6 +139,7 @@ public final class MembershipMessageCodec {
         .setCoordinator(status.coordinator())
         .addAllCoordinators(each(status.coordinators(), NodeAddress::toString))
         .addAllDeadWorkers(each(status.deadWorkers(), WorkerId::name))
+        .addAllSilentWorkers(each(status.silentWorkers(), WorkerId::name))
         .build();
   }
 
@@ -147,7 +148,8 @@ public final class MembershipMessageCodec {
         message.getCurrent(),
         message.getCoordinator(),
         each(message.getCoordinatorsList(), NodeAddress::parse),
-        each(message.getDeadWorkersList(), WorkerId::new));
+        each(message.getDeadWorkersList(), WorkerId::new),
+        each(message.getSilentWorkersList(), WorkerId::new));
   }
 
   public static MembershipProto.DeletionVerdict encode(DeletionVerdict verdict) {

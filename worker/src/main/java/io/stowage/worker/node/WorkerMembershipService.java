@@ -149,6 +149,7 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
   private void onHeartbeatReply(WorkerIncarnation member, CoordinatorApi.MembershipStatus status) {
 
     peers.noteDead(status.deadWorkers());
+    peers.noteSilent(status.silentWorkers());
     if (!status.current()) {
       membership.join().declaredDead(member);
       membershipRoutine.wake();

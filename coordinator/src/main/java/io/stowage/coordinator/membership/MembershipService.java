@@ -268,7 +268,11 @@ public final class MembershipService implements CoordinatorApi {
       knownNodes = known;
     }
     return new MembershipStatus(
-        current, view.self().incarnation(), known.coordinators(), known.deadWorkers(), loadMonitor.healthTracker().silentWorkers());
+        current,
+        view.self().incarnation(),
+        known.coordinators(),
+        known.deadWorkers(),
+        loadMonitor.healthTracker().silentWorkers());
   }
 
   private static KnownNodes knownNodesOf(ClusterTopology topology) {

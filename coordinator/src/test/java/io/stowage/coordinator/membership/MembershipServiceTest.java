@@ -2,7 +2,6 @@ package io.stowage.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.protocol.wire.MembershipMessageCodec;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.CoordinatorId;
@@ -16,6 +15,7 @@ import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.protocol.wire.MembershipMessageCodec;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;

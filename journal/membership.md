@@ -73,5 +73,8 @@ cannot be cordoned. SIGTERM waits for at most 20 s, and not at all if no coordin
 **A coordinator's end** is told from its pause by a TCP connection: the kernel accepts one for a paused process, and refuses one for a process that has ended. A firewall may refuse too, so the
 workers must also have stopped vouching for it for 1.2 s. Their last word comes up to a second after its end, so the verdict takes 2 to 3 s by calculation, where it took 7.
 
+**Measured** on four workers and two coordinators, on a machine with a load of about 100. A paused worker was silent after 1.91, 1.89 and 1.86 s, and responsive within 0.1 s of resuming.
+A killed coordinator was declared dead after 2.62, 2.39 and 2.93 s. With cordons and the dispatcher's use of them together, a long job ended under a rolling restart; neither was measured alone.
+
 **Not done.** A worker is still declared dead after 6 s, so a longer pause still costs its task outputs. Before that limit can rise, exchanges and copies must stop waiting for a silent peer,
 and workers do not yet learn who is silent. `UnreachableWorkerList` stays, since it judges links between workers, which heartbeats do not show.

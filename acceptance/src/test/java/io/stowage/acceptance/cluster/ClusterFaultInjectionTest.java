@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -28,7 +27,7 @@ final class ClusterFaultInjectionTest {
    * NetworkFaultsTest}.
    */
   private static final String KINDS =
-      Stream.of(InjectedFaultKind.values())
+      InjectedFaultKind.defaults().stream()
           .filter(kind -> !kind.onlySlowsTheNetwork())
           .map(InjectedFaultKind::name)
           .collect(Collectors.joining(","));

@@ -92,6 +92,13 @@ public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
   @Option(names = "--planner", paramLabel = "NAME", description = "aware, blind or naive.")
   String planner = "aware";
 
+  @Option(
+      names = "--faults-from",
+      paramLabel = "SECONDS",
+      description =
+          "When, after the first arrival, you begin to fail machines. The jobs that end later are reported apart.")
+  @Nullable Double faultsFrom;
+
   @Option(names = "--json", paramLabel = "FILE", description = "Also write every job's times.")
   @Nullable Path json;
 
@@ -201,9 +208,11 @@ public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
       return new JobArrivalsBenchmarkReport(
           start,
           verdicts.outcomes(),
+          requireNonNullElse(faultsFrom, Double.POSITIVE_INFINITY),
           submitter.lastCopySecond(),
           submitter.outputsNeverCopied(),
           JobArrivalsBenchmarkReport.totals(admin, outputPrefix(start), workers),
+          JobArrivalCost.read(admin, outputPrefix(start)),
           samples);
     }
   }

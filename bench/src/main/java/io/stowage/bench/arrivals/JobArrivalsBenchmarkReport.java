@@ -20,16 +20,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * The results of a night of jobs that arrived on a timetable.
  *
+ * @param faultsFromSecond when the first fault came, or infinity if there was none
  * @param lastCopySecond when the last output had all its copies. The rates are taken until then.
  * @param totals over its jobs, from {@code system.jobs}. Checks and drops are not among them.
+ * @param costs of its finished jobs, by the table that each wrote
  * @param samples the cluster's health, every few seconds
  */
 record JobArrivalsBenchmarkReport(
     long startEpochSecond,
     List<JobArrivalOutcome> outcomes,
+    double faultsFromSecond,
     double lastCopySecond,
     int outputsNeverCopied,
     Map<String, Long> totals,
+    Map<String, JobArrivalCost> costs,
     List<ClusterHealthSample> samples) {
   private static final int PROBLEMS_SHOWN = 10;
   private static final List<String> SUMMED =
@@ -57,8 +61,7 @@ record JobArrivalsBenchmarkReport(
     figures.put("jobs_on_all_workers", "count(*) FILTER (WHERE workers >= %d)".formatted(workers));
     figures.put("users", "count(DISTINCT user_name)");
     String sql =
-        "SELECT %s FROM system.jobs WHERE state = 'done' AND target LIKE '%%.%s%%' AND sql_text LIKE 'CREATE%%'"
-            .formatted(String.join(", ", figures.values()), prefix);
+        "SELECT %s FROM %s".formatted(String.join(", ", figures.values()), finishedJobs(prefix));
     Iterator<@Nullable Object> values = cluster.query(sql).values().getFirst().iterator();
     Map<String, Long> totals = new LinkedHashMap<>();
     figures
@@ -67,6 +70,12 @@ record JobArrivalsBenchmarkReport(
             name ->
                 totals.put(name, values.next() instanceof Number number ? number.longValue() : 0L));
     return totals;
+  }
+
+  /** The night's rows of {@code system.jobs}, as they follow FROM. */
+  static String finishedJobs(String prefix) {
+    return "system.jobs WHERE state = 'done' AND target LIKE '%%.%s%%' AND sql_text LIKE 'CREATE%%'"
+        .formatted(prefix);
   }
 
   long count(Verdict verdict) {
@@ -130,17 +139,29 @@ record JobArrivalsBenchmarkReport(
         .mapToObj(samples::get);
   }
 
-  private static String sizeSummary(String size, List<JobArrivalOutcome> jobs) {
+  private String sizeSummary(String size, List<JobArrivalOutcome> jobs) {
     BenchmarkJobStatistics.Percentiles seconds = spread(jobs);
-    return "size=%s %s"
-        .formatted(
-            size,
-            new NamedFigures()
-                .add("jobs", jobs.size())
-                .add("p50_s", seconds.p50())
-                .add("p99_s", seconds.p99())
-                .add("max_s", seconds.max())
-                .add("total_s", jobs.stream().mapToDouble(JobArrivalOutcome::seconds).sum()));
+    NamedFigures figures =
+        new NamedFigures()
+            .add("jobs", jobs.size())
+            .add("p50_s", seconds.p50())
+            .add("p99_s", seconds.p99())
+            .add("max_s", seconds.max())
+            .add("total_s", jobs.stream().mapToDouble(JobArrivalOutcome::seconds).sum());
+    // A job counts as one under faults if it was still running at the first, or came later.
+    jobs.stream()
+        .collect(
+            Collectors.groupingBy(
+                job -> job.ended() < faultsFromSecond ? "before_faults" : "during_faults",
+                TreeMap::new,
+                Collectors.toList()))
+        .forEach(
+            (period, part) ->
+                figures
+                    .add(period + "_jobs", part.size())
+                    .add(period + "_p50_s", spread(part).p50())
+                    .add(period + "_p99_s", spread(part).p99()));
+    return "size=%s %s".formatted(size, figures.addAll(JobArrivalCost.summary(jobs, costs)));
   }
 
   private String summary() {

@@ -64,7 +64,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       names = "--kinds",
       split = ",",
       paramLabel = "KIND",
-      description = "Only these of: ${COMPLETION-CANDIDATES}.")
+      description = "Only these of: ${COMPLETION-CANDIDATES}. The last two come only when named.")
   @Nullable Set<InjectedFaultKind> kinds;
 
   @Option(
@@ -92,7 +92,7 @@ public final class FaultTestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     Set<InjectedFaultKind> chosen =
-        kinds == null ? EnumSet.allOf(InjectedFaultKind.class) : EnumSet.copyOf(kinds);
+        kinds == null ? InjectedFaultKind.defaults() : EnumSet.copyOf(kinds);
     if (!LinuxNamespaceSandbox.inside()
         && chosen.stream().anyMatch(InjectedFaultKind::needsSandbox)) {
       if (LinuxNamespaceSandbox.isPossible()) {

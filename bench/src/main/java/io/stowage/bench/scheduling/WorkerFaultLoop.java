@@ -4,10 +4,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.stowage.bench.systems.LocalClusterController;
-import io.stowage.bench.systems.SubprocessRunner;
+import io.stowage.bench.systems.ProcessStopper;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,7 +17,6 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import picocli.CommandLine.Option;
 
 /**
@@ -64,8 +62,6 @@ final class WorkerFaultLoop implements AutoCloseable {
     }
   }
 
-  private static final String SECOND_AT_QUARTER_SPEED =
-      "kill -STOP $pids; sleep 0.075; kill -CONT $pids; sleep 0.025\n".repeat(10);
   private static final int LONGEST_STOP_SECONDS = 120;
 
   private final LocalClusterController controller;
@@ -117,27 +113,19 @@ final class WorkerFaultLoop implements AutoCloseable {
       next = now + interval;
       String victim = victims.get(faults.getAndIncrement() % victims.size());
       switch (kind) {
-        case SLOW -> signal(victims.subList(0, options.slowWorkers), SECOND_AT_QUARTER_SPEED);
-        case PAUSES ->
-            signal(
-                List.of(victim),
-                "kill -STOP $pids; sleep "
-                    + BigDecimal.valueOf(options.pauseSeconds).toPlainString());
+        case SLOW -> ProcessStopper.slow(pids(victims.subList(0, options.slowWorkers)), 1);
+        case PAUSES -> ProcessStopper.pause(pids(List.of(victim)), options.pauseSeconds);
         case KILLS, RESTARTS -> restart(victim, kind == Kind.KILLS);
       }
     }
     return faults();
   }
 
-  /** The shell resumes the workers however it ends, even if this process has been killed. */
-  private void signal(List<String> workers, String script) throws IOException {
-    String pids =
-        cluster.status().processes(node -> workers.contains(node.name())).stream()
-            .map(process -> Long.toString(process.pid()))
-            .collect(Collectors.joining(" "));
-    SubprocessRunner.shell(
-        "pids='%s'; trap 'kill -CONT $pids' EXIT; trap exit HUP INT TERM\n%s"
-            .formatted(pids, script));
+  private List<Long> pids(List<String> workers) {
+    return cluster.nodes("worker").stream()
+        .filter(node -> workers.contains(node.name()))
+        .map(LocalClusterController.Node::pid)
+        .toList();
   }
 
   private void restart(String worker, boolean kill)

@@ -94,11 +94,13 @@ public final class FaultEpisodeRunner {
           TimeSpan.since(injected.at()), name, "all", List.of(), injected.observed());
     }
     List<SupervisedNodeProcess> victims =
-        kind.affectsAllNodes() ? testCluster.nodes() : List.of(injected.victim());
+        kind.affectsAllWorkers() ? testCluster.nodes() : List.of(injected.victim());
     return new FaultHistoryEvent.Fault(
         TimeSpan.since(injected.at()),
         name,
-        kind == InjectedFaultKind.BLACKOUT ? "all" : injected.victim().name(),
+        kind == InjectedFaultKind.BLACKOUT || kind == InjectedFaultKind.ROLLING_RESTART
+            ? "all"
+            : injected.victim().name(),
         victims.stream()
             .filter(node -> node.role() == FaultTargetRole.WORKER)
             .map(SupervisedNodeProcess::name)

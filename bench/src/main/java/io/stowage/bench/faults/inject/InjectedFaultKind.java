@@ -6,6 +6,7 @@ import static io.stowage.bench.faults.inject.FaultTargetRole.WORKER;
 
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The kinds of fault that can be injected. Coordinators keep no tables or log, so they get no
@@ -43,7 +44,19 @@ public enum InjectedFaultKind {
   /** Every node is killed at once. */
   BLACKOUT,
   /** As a blackout, and the victim's disk does not survive it. */
-  BLACKOUT_AND_EMPTY_DISK;
+  BLACKOUT_AND_EMPTY_DISK,
+  /** It runs for only a quarter of the time. */
+  SLOW,
+  /** Each worker is asked to stop and is started again, as soon as the one before it is up. */
+  ROLLING_RESTART;
+
+  /**
+   * The kinds of a run that names none. Adding one would change the schedule of every seed, so the
+   * later kinds come only when they are named.
+   */
+  public static Set<InjectedFaultKind> defaults() {
+    return EnumSet.complementOf(EnumSet.of(SLOW, ROLLING_RESTART));
+  }
 
   List<FaultTargetRole> targetRoles() {
     return switch (this) {
@@ -59,7 +72,7 @@ public enum InjectedFaultKind {
           List.of(CATALOG, COORDINATOR, WORKER);
       case EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, FULL_DISK, BLACKOUT_AND_EMPTY_DISK ->
           List.of(CATALOG, WORKER);
-      case BLACKOUT, SLOW_LINK, PACKET_LOSS -> List.of(WORKER);
+      case BLACKOUT, SLOW_LINK, PACKET_LOSS, SLOW, ROLLING_RESTART -> List.of(WORKER);
     };
   }
 
@@ -78,6 +91,11 @@ public enum InjectedFaultKind {
 
   boolean destroysData() {
     return EnumSet.of(EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, BLACKOUT_AND_EMPTY_DISK).contains(this);
+  }
+
+  /** Whether it strikes other nodes beside its victim, so that no fault of a node may overlap. */
+  boolean affectsAllWorkers() {
+    return affectsAllNodes() || this == ROLLING_RESTART;
   }
 
   boolean affectsAllNodes() {

@@ -6,6 +6,7 @@ import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.inject.NetworkFaultInjector.Calls;
+import io.stowage.bench.systems.ProcessStopper;
 import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -75,6 +76,8 @@ final class NodeFaultInjector {
       case KILL -> startAfter(length, it, victim.kill());
       case RESTART -> startAfter(Duration.ZERO, it, victim.terminate());
       case PAUSE -> pause(victim, length);
+      case SLOW -> slow(victim, length);
+      case ROLLING_RESTART -> restartWorkersInTurn();
       case CUT_OFF -> cut(victim, length, new Calls(it, others), new Calls(others, it));
       case UNHEARD -> silence(victim, new Calls(it, others), length);
       case UNREACHABLE -> cut(victim, length, new Calls(others, it));
@@ -104,6 +107,21 @@ final class NodeFaultInjector {
       node.start();
     }
     return observed;
+  }
+
+  private static String slow(SupervisedNodeProcess victim, Duration length) throws IOException {
+    ProcessStopper.slow(List.of(victim.pid()), (int) length.toSeconds());
+    return victim.runs() ? "it was stopped ten times a second" : "";
+  }
+
+  private String restartWorkersInTurn() throws IOException, InterruptedException {
+    List<SupervisedNodeProcess> workers = testCluster.nodes(FaultTargetRole.WORKER);
+    boolean allEnded = true;
+    for (SupervisedNodeProcess worker : workers) {
+      allEnded &= !startAfter(Duration.ZERO, List.of(worker), worker.terminate()).isEmpty();
+      testCluster.awaitAllUp();
+    }
+    return allEnded ? workers.size() + " processes ended in turn" : "";
   }
 
   private String pause(SupervisedNodeProcess victim, Duration length)

@@ -32,6 +32,6 @@ public record PlannedFault(
                 || (role == FaultTargetRole.CATALOG
                     && kind == InjectedFaultKind.SKEWED_CLOCK
                     && other.kind == kind));
-    return !clash && !kind.affectsAllNodes() && !other.kind.affectsAllNodes();
+    return !clash && !kind.affectsAllWorkers() && !other.kind.affectsAllWorkers();
   }
 }

@@ -52,7 +52,13 @@ All on a busy machine, in one run each. The changes were not timed apart.
 | `bench late-fault`: what remains after a worker's death | 0.84; 0.66 | 0.43 | 0.45 |
 | A job of 20 s on 8 workers under rolling restarts, over its healthy time. With the cordon, only one restart fell into it. | Fails | 0.99 | 1.5 |
 | A job of 35 s on 4 workers under rolling restarts. It still failed before SIGTERM was announced. | Fails | Ends | Ends |
+| 12 workers, of which one pauses for 10 s every 20 s: wide jobs' mean, over the healthy one | 1.54, on 48 | 0.94 | 1.25 |
+| The same: small jobs' 95th percentile | 9.7, on 48 | **2.8** | 2 |
+| A job of 45 s on 8 workers, of which one is killed about every 16 s, over its healthy time | Not run | 1.8 | |
 
-**The first goal is missed.** It assumes that four workers repeat the dead one's four tasks of each stage. But each of those stages reads a table, whose slice has two other holders.
+While only the coordinator knew of a silence, and receivers waited for the death, wide jobs took 1.33 times. The healthy phases beside the 0.94 differed by half, so that figure is rough.
+Small jobs miss their goal. About one in twenty meets a pause before it is noticed, and takes 1.1 to 1.9 s in place of 0.2.
+
+**The goal for 600 stand-ins is missed.** It assumes that four workers repeat the dead one's four tasks of each stage. But each of those stages reads a table, whose slice has two other holders.
 They took 4.4, 8.5 and 8.8 s for the three stages, one after another, which is 0.40 of the job. The rest is a fifth round of the last stage, whose 2,400 tasks now had 599 workers.
 Going lower needs tasks that read a table away from its holders, or a worker's share of a table spread over several copysets.

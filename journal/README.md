@@ -76,6 +76,7 @@ The entries also use these terms:
 - [Earlier builds on one machine](earlier-runs-on-one-machine.md). The night against Spark and DuckDB, hot keys, little memory, a saturated link, whole nights and loading.
 - [Earlier builds on many machines](earlier-runs-at-scale.md). An hour on 600 workers, 97 capped machines, and the failure on 1,000.
 - [The target's mix on 260 machines](target-mix-on-260-machines.md). Slow machines collapsed under their callers' connections, and still set the tail.
+- [The target's mix on 500 machines](target-mix-on-500-machines.md). No answer was wrong, but jobs waited for the slowest machine, and pauses were taken for deaths.
 - [Fewer slices on a small cluster](slices-on-small-clusters.md). A task and a file for each core cost small jobs more than their rows.
 - [Pools, priorities and deadlines](pools.md). One tree of decaying service orders them all, and large jobs leave places to small ones.
 - [Stealing tasks, and keeping finished work](kept-work.md). Idle holders take unstarted tasks, and a takeover adopts each task that it would send unchanged.
@@ -156,7 +157,8 @@ The entries also use these terms:
 - [Choosing second layouts](choosing-layouts.md). A layout is built once the measured exchanges that it would have removed add up to its cost.
 - [Stored joins](stored-joins.md). A layout can hold a join of two tables. It is read only at the versions that it was built from, and the naive plan still runs the join.
 - [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
-- [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
+- [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it. It is silent after one, and may be cordoned.
+- [The cost of a fault](cost-of-a-fault.md). A fault costs the work that was on that worker, and nothing else.
 - [Placement that follows the data](placement-groups.md). Tables that are used together share a few copysets, as many as their bytes call for. The group is a value in each table's slices.
 - [Splits](splits.md). Stages are cut into about a second's work, which any holder can take and a takeover can keep.
 - [Cutting splits](cutting-splits.md). Large tasks are cut by rows, by keys that every holder finds in the same file, or by finer hashes.
@@ -183,6 +185,7 @@ The entries also use these terms:
 - [Declared batches](declared-batches.md). The client says where a batch ends.
 - [Nights in turn](nights-in-turn.md). A mended night may read nothing that a later one has written.
 - [Receipts for nights](night-receipts.md). A done job is judged by what the catalog recorded.
+- [Exports belong to their night](night-exports.md). They are recorded before they are written. The entry also plans a record of nights, and mending by replay.
 
 ### Testing
 - [Fuzzing SQL](sql-fuzzing.md). Random queries that have exactly one answer are compared with PostgreSQL, and shrunk through the choices that generated them.
@@ -207,7 +210,8 @@ The entries also use these terms:
 ### Benchmarks
 - [The freight workload](freight-workload.md). Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their layouts.
 - [Spark and DuckDB](peers.md). The other systems are tuned, and take turns with Stowage on the same cores and the same jobs.
-- [The scoreboard](scoreboard.md). Seven fixed benchmarks measure any build until its last third copy, and each large change adds its rows.
+- [The scoreboard](scoreboard.md). Fixed benchmarks measure any build until its last third copy, and each large change adds its rows.
+- [Uneven workers on one machine](uneven-workers-on-one-machine.md). Two benchmarks of slow, pausing and restarting workers, and what they cannot show.
 - [Measuring whole nights](whole-nights.md). Rounds are checked by checksum and dropped one at a time, so that background jobs are counted and outputs do not inflate the disk budget.
 - [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
@@ -218,17 +222,16 @@ The entries also use these terms:
 [An audit](weaker-promises.md) says which of these break a promise.
 
 ### First
-- **A wrong answer is not ruled out** in [the run on 1,000 machines](#many-machines), whose verdicts were not recorded.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `ClientSession`, `AccessControl`, `ExpressionAstBuilder`, `NumericVector`, `TaskDispatcher` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `AccessControl`, `ExpressionAstBuilder`, `NumericVector`, `TaskDispatcher` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
-- **[The run on 1,000 machines failed](earlier-runs-at-scale.md#one-thousand-machines)**, on a network with many broken links. Of 54 jobs, 41 failed or did not pass their check, and the reasons were not
-  recorded, so a wrong answer is not ruled out. It must be run again.
+- **On 500 machines [every job waited for the slowest one](target-mix-on-500-machines.md).** The size of 1,000 is untested: [the only run](earlier-runs-at-scale.md#one-thousand-machines), of a much earlier build, failed
+  on a network with many broken links, and its reasons were not recorded.
 - On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it). [A few slow machines](target-mix-on-260-machines.md#the-second-run) are declared dead now and then, and set small jobs' 99th percentile. A large exchange opens a connection for each pair of workers.
 - A lost worker's tasks that read a table can go only to its two other holders.
 - A takeover writes a job's files again.

@@ -14,7 +14,7 @@ import psycopg2
 from _store import wait_for
 
 WORKERS, DISK_MB, ROWS_PER_MB = 2, 192, 160_000
-COLUMNS = ', '.join(f'r + {i}' for i in range(6))
+COLUMNS = ', '.join(f'r + {i}' for i in range(2))
 
 
 def create(table: str, megabytes: int) -> str:

@@ -15,6 +15,6 @@ Constraints of versions 4 to 7 have no entry, which is right: their text has the
 **Test.** `retyped-checks.sql` runs on PostgreSQL and on Stowage. `RecordedClustersTest` has a CHECK that version 7 retyped.
 
 **A later comparison.** About 2,000 random chains of one to three changes, under 48 CHECKs with function calls, ran here and on PostgreSQL 15. They showed five gaps, all closed: an integer that is passed to `sqrt` or `round` was not kept as a double,
-a remainder did not keep its common width, nor `= ANY` the type of its elements, `concat` got a cast that it does not have, and a cast outlived the step in which the column had its type. The suspected `lower` of a CHAR showed no difference.
+a remainder did not keep its common width, nor `= ANY` the type of its elements, `concat` got a cast that it does not have, and a cast outlived the step in which the column had its type. A second run showed two more: a REAL that is rounded, and a step that changes only a scale. The suspected `lower` of a CHAR showed no difference.
 
 **Limits.** The functions that convert an operand are listed by name, since the binder does not report PostgreSQL's signatures. Any other keeps only the cast of a VARCHAR.

@@ -233,3 +233,19 @@ ALTER TABLE retyped ALTER c TYPE real;
 INSERT INTO retyped VALUES (1, 0.1);
 INSERT INTO retyped VALUES (1, 3);
 DROP TABLE retyped;
+
+-- A REAL is rounded as a double.
+CREATE TABLE retyped (id int, c real CHECK (round(c) <> 2));
+ALTER TABLE retyped ALTER c TYPE numeric;
+INSERT INTO retyped VALUES (1, 2.5);
+INSERT INTO retyped VALUES (1, 3);
+DROP TABLE retyped;
+
+-- A change of only the scale also ends a cast.
+CREATE TABLE retyped (id int, c smallint CHECK (c = ANY (ARRAY[0.1, 2, 3])));
+ALTER TABLE retyped ALTER c TYPE numeric;
+ALTER TABLE retyped ALTER c TYPE numeric(6, 2);
+ALTER TABLE retyped ALTER c TYPE real;
+INSERT INTO retyped VALUES (1, 0.1);
+INSERT INTO retyped VALUES (1, 2);
+DROP TABLE retyped;

@@ -56,7 +56,7 @@ final class NightRecords {
     String select =
         """
         SELECT id, job_key, state, coalesce(error_code, ''), coalesce(target, ''), submitted_at < (now() AT TIME ZONE 'UTC') - INTERVAL '12 hours'
-        FROM system.jobs WHERE user_name = current_user AND job_key\s""";
+        FROM system.jobs WHERE user_name = session_user AND job_key\s""";
     RowMapper<EarlierJob> mapper =
         row ->
             new EarlierJob(
@@ -156,7 +156,7 @@ final class NightRecords {
   OptionalLong firstJobAfter(String night, String backfill) throws SQLException {
     // In a key, a slash follows the night's name, and 0 is the next character.
     return query(
-            "SELECT id FROM system.jobs WHERE user_name = current_user AND job_key %s AND job_key >= %s ORDER BY id LIMIT 1"
+            "SELECT id FROM system.jobs WHERE user_name = session_user AND job_key %s AND job_key >= %s ORDER BY id LIMIT 1"
                 .formatted(startsWith(backfill), SqlQuoting.literal(night + "0")),
             row -> row.getLong(1))
         .stream()
@@ -168,7 +168,7 @@ final class NightRecords {
   List<String> nightsBegunBefore(long job) throws SQLException {
     String graph = NightGraphNotes.prefixOf("");
     return query(
-        "SELECT job_key FROM system.jobs WHERE user_name = current_user AND id < %d AND job_key LIKE '%%%s________/0'"
+        "SELECT job_key FROM system.jobs WHERE user_name = session_user AND id < %d AND job_key LIKE '%%%s________/0'"
             .formatted(job, graph),
         row -> row.getString(1).substring(0, row.getString(1).lastIndexOf(graph)));
   }
@@ -248,7 +248,7 @@ final class NightRecords {
   /** The latest jobs that wrote some tables, of each table the newest first. */
   List<PastDuration> durationsOf(Set<String> targets) throws SQLException {
     return queryIn(
-        "SELECT coalesce(job_key, ''), target, planning_ms + running_ms FROM system.jobs WHERE state = 'done' AND user_name = current_user AND target",
+        "SELECT coalesce(job_key, ''), target, planning_ms + running_ms FROM system.jobs WHERE state = 'done' AND user_name = session_user AND target",
         targets.stream().map(SqlQuoting::literal).toList(),
         " ORDER BY id DESC LIMIT " + 8 * NAMES_AT_ONCE,
         row -> new PastDuration(row.getString(1), row.getString(2), row.getLong(3)));
@@ -256,7 +256,7 @@ final class NightRecords {
 
   boolean hasEndedInDoubt(String key) throws SQLException {
     return query(
-            "SELECT coalesce(error_code, '') FROM system.jobs WHERE user_name = current_user AND job_key = %s ORDER BY id DESC LIMIT 1"
+            "SELECT coalesce(error_code, '') FROM system.jobs WHERE user_name = session_user AND job_key = %s ORDER BY id DESC LIMIT 1"
                 .formatted(SqlQuoting.literal(key)),
             row -> row.getString(1))
         .contains(SqlState.STATEMENT_COMPLETION_UNKNOWN.code());
@@ -264,7 +264,7 @@ final class NightRecords {
 
   long rowsWrittenUnder(String key) throws SQLException {
     return query(
-            "SELECT output_rows FROM system.jobs WHERE user_name = current_user AND job_key = %s ORDER BY id DESC LIMIT 1"
+            "SELECT output_rows FROM system.jobs WHERE user_name = session_user AND job_key = %s ORDER BY id DESC LIMIT 1"
                 .formatted(SqlQuoting.literal(key)),
             row -> row.getLong(1))
         .stream()

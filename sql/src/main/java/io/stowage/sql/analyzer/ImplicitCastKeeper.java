@@ -53,7 +53,7 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
   private static final Set<String> ARITHMETIC =
       Set.of("+", "-", "*", "/", "%", "^", "mod", "div", "power");
 
-  /** These have no form for integers, and take them as doubles unless an operand is a NUMERIC. */
+  /** These take a REAL as a double, and also an integer unless an operand is a NUMERIC. */
   private static final Set<String> OF_DOUBLES =
       Set.of(
           "^", "power", "pow", "sqrt", "exp", "ln", "log10", "round", "trunc", "floor", "ceil",
@@ -83,7 +83,7 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
         int field = constraint.fields().get(i);
         DataType type = history.get(step).get(i);
         before.set(field, new Field(fields.get(field).name(), type));
-        if (!baseOf(type).equals(baseOf(history.get(step + 1).get(i)))) {
+        if (!type.equals(history.get(step + 1).get(i))) {
           changed.add(columnAt(before, field));
         }
       }
@@ -302,6 +302,9 @@ record ImplicitCastKeeper(BindingEnvironment environment, NameScope scope, Set<C
     }
     if (own.equals(CharacterType.BPCHAR) && compares && all.contains(DataType.TEXT)) {
       return DataType.TEXT;
+    }
+    if (OF_DOUBLES.contains(function) && own.isFloatingPoint()) {
+      return DataType.DOUBLE;
     }
     if (OF_DOUBLES.contains(function) && own.isInteger()) {
       boolean hasPlaces = all.size() > 1 && (function.equals("round") || function.equals("trunc"));

@@ -159,6 +159,7 @@ The entries also use these terms:
 - [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it. It is silent after one, and may be cordoned.
 - [The cost of a fault](cost-of-a-fault.md). A fault costs the work that was on that worker, and nothing else.
+- [Silent peers](silent-peers.md). Fetches and copies turn away from a silent worker.
 - [Placement that follows the data](placement-groups.md). Tables that are used together share a few copysets, as many as their bytes call for. The group is a value in each table's slices.
 - [Splits](splits.md). Stages are cut into about a second's work, which any holder can take and a takeover can keep.
 - [Cutting splits](cutting-splits.md). Large tasks are cut by rows, by keys that every holder finds in the same file, or by finer hashes.

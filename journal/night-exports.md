@@ -24,6 +24,7 @@ The state of such an export is `unseen` until the job finishes. `system.job_rece
 
 ## Open problems
 A COPY that ended in doubt before cluster version 8 has no recorded target. A file that has moved counts as another file, so if its URLs are corrected at the same time, its old exports count as those of a file that was left out.
+The cluster has no evidence in either case. In the second it gets the same two commands as from a user who runs one file that exports, and then another that is meant to read that export. The changelog and the manual state these limits.
 
 The rest is a plan, of which nothing is built. Its invariant is that after the exit code 0, the tables are what the present files make from the night's starting versions and its present inputs, with everybody else's writes kept.
 A *unit* is a subpartition, a table without any, or an object's definition.

@@ -12,7 +12,4 @@
 
 The same model saw that `stowage run` repeated a final 40003 for ten minutes. It now stops once `system.jobs` shows that the job has ended so.
 
-It also saw two cases of job keys, and wrote no script:
-
-- The repeat of `SET job_key; BEGIN;` a query of a table and a system table`; ROLLBACK; INSERT` gets 40003, "has been committed". The row is stored once.
-- If a keyed transaction has that query and `SELECT 1`, and is committed, the INSERT after it has no key, and its repeat runs again.
+It also saw two cases of job keys, both with a query of a table beside a system table. Such a query [now takes the key](outcome-repeat-with-catalog-subquery-reads-present.md), as any other does.

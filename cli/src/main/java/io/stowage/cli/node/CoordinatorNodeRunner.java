@@ -11,8 +11,8 @@ import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.DirectoryLogin;
-import io.stowage.gateway.login.LdapDirectory;
 import io.stowage.gateway.login.LoginAccounts;
+import io.stowage.gateway.login.UserDirectory;
 import io.stowage.gateway.server.ConnectionLimits;
 import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.stage.TaskCounters;
@@ -36,7 +36,7 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
 
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) throws IOException {
     ClientTlsPolicy tls = clientTls(node, secrets);
-    Optional<LdapDirectory> directory = node.sqlTls().ldap().map(LdapDirectory::new);
+    Optional<UserDirectory> directory = node.sqlTls().ldap().map(UserDirectory::ldap);
     CoordinatorNode coordinator =
         CoordinatorNode.start(
             new CoordinatorConfig(

@@ -11,14 +11,14 @@ import java.util.function.Function;
 
 /** Logs in those whose passwords the firm's directory keeps. */
 public final class DirectoryLogin {
-  private final LdapDirectory directory;
+  private final UserDirectory directory;
   private final Function<DirectoryUser, LoginAccount> admission;
 
   /** It is not that of the local users, who must not wait for a slow directory. */
   private final PasswordCheckLimiter passwordChecks = new PasswordCheckLimiter();
 
   /** {@code admission} gives the user an account and her roles, or throws. */
-  public DirectoryLogin(LdapDirectory directory, Function<DirectoryUser, LoginAccount> admission) {
+  public DirectoryLogin(UserDirectory directory, Function<DirectoryUser, LoginAccount> admission) {
     this.directory = directory;
     this.admission = admission;
   }

@@ -39,7 +39,7 @@ import javax.net.ssl.SSLSocketFactory;
  * login reads the settings again and has a connection of its own, always over TLS, so nothing goes
  * stale.
  */
-public final class LdapDirectory {
+final class LdapDirectory implements UserDirectory {
   private static final System.Logger LOGGER = System.getLogger(LdapDirectory.class.getName());
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -49,14 +49,13 @@ public final class LdapDirectory {
   private final Path file;
   private final Semaphore asking = new Semaphore(MOST_AT_ONCE);
 
-  /** Fails at once if the settings cannot be used. */
-  public LdapDirectory(Path file) {
+  LdapDirectory(Path file) {
     this.file = file;
     var _ = LdapSettings.read(file);
   }
 
-  /** Empty if the directory has no such user, or the password is wrong. */
-  Optional<DirectoryUser> authenticate(String name, String password) {
+  @Override
+  public Optional<DirectoryUser> authenticate(String name, String password) {
     // A bind without a password would succeed, as an anonymous one.
     if (password.isEmpty()) {
       return Optional.empty();

@@ -14,7 +14,7 @@ def reproduce() -> None:
     with cluster(workers=2) as c:
         s, store = c.session(), S3()
         store.create_location(s)
-        for name, state in (('control', 'done'), ('doubtful', 'failed')):
+        for name, state, reruns in (('control', 'done', False), ('doubtful', 'failed', False), ('control2', 'done', True), ('doubtful2', 'failed', True)):
             export, answers = f'{name}/in/all.csv', iter(['drop'] if state == 'failed' else [])
             store.objects[f'{name}/in/a.csv'] = b'kg\n5\n'
             # The export may not be read for now, and the answer to its last step may be lost.
@@ -27,9 +27,10 @@ def reproduce() -> None:
                 raise RuntimeError(f'the COPY has not ended as planned: {ended}')
 
             store.before = lambda operation, key: None
-            night = c.stowage('run', '--night', name, path, '--rerun', name, check=False)
-            got = column(s, f'SELECT kg FROM {name}')
-            expect(f'{name}: a rerun of the load does not read the export', got == [5], f'got {got}; {said(night)}')
+            if reruns:
+                night = c.stowage('run', '--night', name, path, '--rerun', name, check=False)
+                got = column(s, f'SELECT kg FROM {name}')
+                expect(f'{name}: a rerun of the load does not read the export', got == [5], f'got {got}; {said(night)}')
 
             night = c.stowage('run', '--night', name, script(c, f'{name}.sql', NIGHT.format(name, 'all.csv')), check=False)
             got = column(s, f'SELECT kg FROM {name}')

@@ -223,6 +223,7 @@ The entries also use these terms:
 [An audit](weaker-promises.md) says which of these break a promise.
 
 ### First
+- The simulation's pauses, false alarms, cordons and orderly stops have changed the schedule of each seed. The planted bugs have not been run since, and no test requires that those four events occur.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
 - To be tidied: `AccessControl`, `ExpressionAstBuilder`, `NumericVector`, `TaskDispatcher` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.

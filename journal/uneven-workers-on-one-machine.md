@@ -36,5 +36,7 @@ The version that was warmed too briefly gave 2.63 and 1.4 for slow workers, and 
 |---|---|---|---|---|
 | abeb0c616, pinned to two cores | 10.9 s | 2.46 times, with 4 faults | 2.23, with 4 | 1.25, with 2 |
 | 04b6a0b5, not pinned, with twice the work for each row | 10.3 s | 9.45, with 5 | 1.44, with 3 | 10.4, with 5 |
+| 1047c4c45 | 8.1 s | **4.62** | 1.72 | 1.39, with 1 |
 
-The two rows are not comparable, since their jobs, their cores and the machine's other load differed. At 04b6a0b5 the job ended only long after the kills and the restarts had been cut off, at four times its healthy time.
+The rows are not comparable, since their jobs, their cores and the machine's other load differed. At 04b6a0b5 the job ended only long after the kills and the restarts had been cut off, at four times its healthy time.
+At 1047c4c45 that was still so for the kills.

@@ -111,3 +111,7 @@ The whole cluster, in two alternating pairs of runs on the same code, which othe
 
 The cache is mapped at its own address, so that processes share the 25 MB of it that they do not write to.
 The command itself gains little: `sql -c` went from 1.15 to 0.9 s and `status` from 1.75 to 1.4, on the busy machine.
+
+## Sealed jars
+A coordinator's cache once had classes of the LDAP library, which a method reference had linked during training. That jar's packages are sealed, and every JVM that used the cache ended with a sealing violation.
+So the library stays behind `UserDirectory`. Any test that starts a cluster from a trained build shows such a fault.

@@ -91,4 +91,18 @@ public interface ClusterLoad {
   default boolean isCordoned(WorkerId worker) {
     return false;
   }
+
+  /**
+   * How fast the worker has recently got through work and answered calls, where 1 is the cluster's
+   * typical worker. It is positive, and 1 while nothing is known. A queue does not lower it; see
+   * {@link #tasksPerCore}.
+   */
+  default double speed(WorkerId worker) {
+    return 1;
+  }
+
+  /** Whether the worker is silent, or so slow that nothing should wait for it if another can do. */
+  default boolean isLagging(WorkerId worker) {
+    return isSilent(worker);
+  }
 }

@@ -8,6 +8,7 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.worker.node.MachineLoadMeter;
+import io.stowage.worker.node.PaceMeter;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import io.stowage.worker.replica.ComputedCopyMode;
@@ -39,7 +40,8 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
                 secrets,
                 node.kernel(),
                 computedCopyMode(),
-                new MachineLoadMeter())));
+                new MachineLoadMeter()),
+            PaceMeter.start()));
   }
 
   private static ComputedCopyMode computedCopyMode() {

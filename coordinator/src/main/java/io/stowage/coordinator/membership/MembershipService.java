@@ -172,7 +172,7 @@ public final class MembershipService implements CoordinatorApi {
   public MembershipStatus heartbeat(WorkerIncarnation member, List<Long> reached, WorkerLoad load) {
     loadMonitor.report(member.worker(), load);
     if (member.origin().equals(view.origin())) {
-      loadMonitor.healthTracker().heard(member.worker(), member.incarnation(), load.cordon());
+      loadMonitor.healthTracker().heard(member.worker(), member.incarnation(), load);
     }
     Duration now = clock.get();
     tracker.heard(member.incarnation(), now);
@@ -272,7 +272,8 @@ public final class MembershipService implements CoordinatorApi {
         view.self().incarnation(),
         known.coordinators(),
         known.deadWorkers(),
-        loadMonitor.healthTracker().silentWorkers());
+        loadMonitor.healthTracker().silentWorkers(),
+        loadMonitor.healthTracker().slowWorkers());
   }
 
   private static KnownNodes knownNodesOf(ClusterTopology topology) {

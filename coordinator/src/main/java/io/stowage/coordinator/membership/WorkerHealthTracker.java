@@ -6,6 +6,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerHealth;
+import io.stowage.protocol.link.WorkerLoad;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
  *
  * <p>Say that a worker sends a heartbeat at 0 s and pauses at 0.5 s. The next one is a second
  * overdue at 2 s, and the worker is then silent. If it resumes at 5 s, its first heartbeat makes it
- * responsive again, with all that it had. Otherwise {@link FailureDetector} has it declared dead.
+ * heard again, with all that it had. Otherwise {@link FailureDetector} has it declared dead.
  *
  * <p>Time is counted in ticks, so a pause of this coordinator counts as one tick however long it
  * lasts. If most workers are overdue at once, the fault is more likely here, and none is silent.
@@ -38,14 +39,22 @@ final class WorkerHealthTracker {
    */
   private static final Duration LONGEST_SILENCE = FailureDetector.TIMEOUT.multipliedBy(2);
 
+  private static final int TICKS_PER_ESTIMATE = 2;
+
   private record Observed(long incarnation, long heardAtTick, CordonState cordon, boolean silent) {}
 
   private final Map<WorkerId, Observed> observed = new ConcurrentHashMap<>();
   private volatile List<WorkerId> silentAtLastTick = List.of();
+  private final WorkerSpeedEstimator speeds = new WorkerSpeedEstimator();
   private long ticks;
 
   /** A late heartbeat of an earlier incarnation is ignored. */
-  synchronized void heard(WorkerId worker, long incarnation, CordonState cordon) {
+  synchronized void heard(WorkerId worker, long incarnation, WorkerLoad load) {
+    heard(worker, incarnation, load.cordon());
+    speeds.heard(worker, incarnation, load);
+  }
+
+  private void heard(WorkerId worker, long incarnation, CordonState cordon) {
     Observed before = observed.get(worker);
     if (before == null || before.incarnation() < incarnation) {
       observed.put(worker, new Observed(incarnation, ticks, cordon, false));
@@ -68,6 +77,9 @@ final class WorkerHealthTracker {
   synchronized void tick(ClusterTopology topology, Predicate<WorkerId> hasBusyLink) {
     ticks++;
     noteRegistrations(topology);
+    if (ticks % TICKS_PER_ESTIMATE == 0) {
+      speeds.estimate(topology);
+    }
     int serving = 0;
     Set<WorkerId> overdue = new HashSet<>();
     for (Map.Entry<WorkerId, Observed> entry : observed.entrySet()) {
@@ -97,10 +109,14 @@ final class WorkerHealthTracker {
     return silentAtLastTick.stream().filter(worker -> healthOf(worker).silent()).toList();
   }
 
+  List<WorkerId> slowWorkers() {
+    return speeds.slowWorkers();
+  }
+
   WorkerHealth healthOf(WorkerId worker) {
     Observed known = observed.get(worker);
     return known == null
-        ? WorkerHealth.RESPONSIVE
-        : new WorkerHealth(known.silent(), known.cordon().kind());
+        ? WorkerHealth.QUICK
+        : new WorkerHealth(known.silent(), known.cordon().kind(), speeds.speedOf(worker));
   }
 }

@@ -79,6 +79,16 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     return health(worker).isCordoned();
   }
 
+  @Override
+  public double speed(WorkerId worker) {
+    return health(worker).speed().relative();
+  }
+
+  @Override
+  public boolean isLagging(WorkerId worker) {
+    return health(worker).isLagging();
+  }
+
   public NetworkLinkLoad link(WorkerId worker) {
     return loads.getOrDefault(worker, WorkerLoad.IDLE).link();
   }

@@ -69,7 +69,9 @@ final class ActivitySystemTables {
               bigint(
                   "sent_bytes_per_second", row -> (long) row.load().sentBytesPerSecond(row.id())),
               nullableText("disk_error", row -> row.load().activity(row.id()).diskError()),
-              text("health", row -> row.load().health(row.id()).label())),
+              text("health", row -> row.load().health(row.id()).label()),
+              nullableText("health_cause", row -> row.load().health(row.id()).cause()),
+              measurement("speed", row -> row.load().speed(row.id()))),
           (sources, _) ->
               sources.activity().view().topology().up().stream()
                   .map(

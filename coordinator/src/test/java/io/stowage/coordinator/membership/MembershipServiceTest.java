@@ -120,12 +120,12 @@ class MembershipServiceTest {
     long version = catalog.topology().version();
     tick(1, workers);
     tick(1, workers.subList(0, 2));
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
     tick(1, workers.subList(0, 2));
-    assertThat(health()).containsExactly("responsive", "responsive", "silent");
+    assertThat(health()).containsExactly("quick", "quick", "silent");
     assertThat(a.loadMonitor().isSilent(workers.get(2).worker())).isTrue();
     beat(a, workers);
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
     assertThat(catalog.topology().version()).isEqualTo(version);
   }
 
@@ -141,20 +141,20 @@ class MembershipServiceTest {
   @Test
   void nobodyIsSilentWhileMostAreOverdue() {
     tick(4, workers.subList(0, 1));
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
   }
 
   @Test
   void aWorkerThatOnlyOtherCoordinatorsHearIsNotSilentForEver() {
     tick(13, workers.subList(0, 2));
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
   }
 
   @Test
   void aRestartEndsASilenceAtOnce() {
     tick(3, workers.subList(0, 2));
     join(2);
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
   }
 
   @Test
@@ -162,10 +162,10 @@ class MembershipServiceTest {
     CordonState cordoned = CordonState.NONE.changedTo(CordonState.Kind.CORDONED);
     announce(workers.getFirst(), cordoned);
     beat(a, workers);
-    assertThat(health()).containsExactly("cordoned", "responsive", "responsive");
+    assertThat(health()).containsExactly("cordoned", "quick", "quick");
     announce(workers.getFirst(), cordoned.changedTo(CordonState.Kind.NONE));
     announce(workers.getFirst(), cordoned);
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
   }
 
   @Test
@@ -179,7 +179,7 @@ class MembershipServiceTest {
     assertThat(a.loadMonitor().isCordoned(stopped.worker())).isTrue();
     join(2);
     announce(stopped, stopping);
-    assertThat(health()).containsOnly("responsive");
+    assertThat(health()).containsOnly("quick");
   }
 
   @Test

@@ -56,13 +56,15 @@ public interface CoordinatorApi {
    * @param deadWorkers the workers that have been declared dead, whose answers nobody should wait
    *     for
    * @param silentWorkers those whose heartbeats are overdue, and that may yet return
+   * @param slowWorkers those that are so slow that nothing should wait for them if another can do
    */
   record MembershipStatus(
       boolean current,
       long coordinator,
       List<NodeAddress> coordinators,
       List<WorkerId> deadWorkers,
-      List<WorkerId> silentWorkers) {}
+      List<WorkerId> silentWorkers,
+      List<WorkerId> slowWorkers) {}
 
   /**
    * The catalog's decision on which files a worker may delete.

@@ -1,5 +1,7 @@
 package io.stowage.protocol.link;
 
+import java.util.Optional;
+
 /**
  * What one coordinator believes of a worker's latest process. Whether that is dead is decided by
  * all coordinators together, and recorded in the catalog.
@@ -8,17 +10,35 @@ package io.stowage.protocol.link;
  * @param cordon the last that it has announced. This outlasts the process, until the next one has
  *     registered, and so tells a planned stop from a crash.
  */
-public record WorkerHealth(boolean silent, CordonState.Kind cordon) {
-  public static final WorkerHealth RESPONSIVE = new WorkerHealth(false, CordonState.Kind.NONE);
+public record WorkerHealth(boolean silent, CordonState.Kind cordon, WorkerSpeed speed) {
+  public static final WorkerHealth QUICK =
+      new WorkerHealth(false, CordonState.Kind.NONE, WorkerSpeed.TYPICAL);
 
   public boolean isCordoned() {
     return cordon != CordonState.Kind.NONE;
   }
 
+  /** Whether nothing should wait for this worker where another could do. */
+  public boolean isLagging() {
+    return silent || speed.isSlow();
+  }
+
+  /** Why the worker is not simply quick. */
+  public Optional<String> cause() {
+    if (cordon == CordonState.Kind.STOPPING) {
+      return Optional.of("it was told to stop");
+    } else if (silent) {
+      return Optional.of("its heartbeat is overdue");
+    } else if (isCordoned()) {
+      return Optional.of("an operator has cordoned it");
+    }
+    return speed.slowness().map(WorkerSpeed.Cause::description);
+  }
+
   /** The word that users see. */
   public String label() {
     return switch (cordon) {
-      case NONE -> silent ? "silent" : "responsive";
+      case NONE -> silent ? "silent" : speed.isSlow() ? "slow" : "quick";
       case CORDONED -> silent ? "silent" : "cordoned";
       case STOPPING -> "stopping";
     };

@@ -18,7 +18,8 @@ public record WorkerLoad(
     boolean transferring,
     List<Long> copying,
     WorkerActivity activity,
-    CordonState cordon) {
+    CordonState cordon,
+    WorkerPace pace) {
   public static final WorkerLoad IDLE = of(NetworkLinkLoad.IDLE);
 
   public WorkerLoad {
@@ -33,7 +34,15 @@ public record WorkerLoad(
       boolean transferring,
       List<Long> copying,
       WorkerActivity activity) {
-    this(link, tasksPerCore, computing, transferring, copying, activity, CordonState.NONE);
+    this(
+        link,
+        tasksPerCore,
+        computing,
+        transferring,
+        copying,
+        activity,
+        CordonState.NONE,
+        WorkerPace.UNKNOWN);
   }
 
   /** A load without the figures that are only shown to people. */
@@ -47,7 +56,13 @@ public record WorkerLoad(
   }
 
   public WorkerLoad with(CordonState state) {
-    return new WorkerLoad(link, tasksPerCore, computing, transferring, copying, activity, state);
+    return new WorkerLoad(
+        link, tasksPerCore, computing, transferring, copying, activity, state, pace);
+  }
+
+  public WorkerLoad with(WorkerPace measured) {
+    return new WorkerLoad(
+        link, tasksPerCore, computing, transferring, copying, activity, cordon, measured);
   }
 
   /** The load of a worker that has no tasks. */

@@ -64,6 +64,7 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
             .setTransferring(load.transferring())
             .addAllCopying(load.copying())
             .setCordon(MembershipMessageCodec.encode(load.cordon()))
+            .setPace(MembershipMessageCodec.encode(load.pace()))
             .setActivity(ActivityMessageCodec.encode(load.activity()));
     RpcStub route = heartbeatOverdue ? stub.over(TrafficClass.SINGLE_CALL) : stub;
     try {

@@ -44,7 +44,8 @@ public final class CoordinatorRpcService {
                             it.getTransferring(),
                             it.getCopyingList(),
                             ActivityMessageCodec.decode(it.getActivity()),
-                            MembershipMessageCodec.decode(it.getCordon())))))
+                            MembershipMessageCodec.decode(it.getCordon()),
+                            MembershipMessageCodec.decode(it.getPace())))))
         .answers(
             CoordinatorRpcMethods.FIND_GARBAGE,
             it ->

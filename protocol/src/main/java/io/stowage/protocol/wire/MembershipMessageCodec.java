@@ -12,6 +12,7 @@ import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
 import io.stowage.protocol.link.CordonState;
+import io.stowage.protocol.link.WorkerPace;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.VersionedMessageCodec;
@@ -104,6 +105,25 @@ public final class MembershipMessageCodec {
         message.getVersion());
   }
 
+  public static MembershipProto.WorkerPace encode(WorkerPace pace) {
+    return MembershipProto.WorkerPace.newBuilder()
+        .setWantedSeconds((float) pace.wantedSeconds())
+        .setObtainedSeconds((float) pace.obtainedSeconds())
+        .setReferenceSeconds((float) pace.referenceSeconds())
+        .setWakeSeconds((float) pace.wakeSeconds())
+        .setRoundTripSeconds((float) pace.roundTripSeconds())
+        .build();
+  }
+
+  public static WorkerPace decode(MembershipProto.WorkerPace message) {
+    return new WorkerPace(
+        message.getWantedSeconds(),
+        message.getObtainedSeconds(),
+        message.getReferenceSeconds(),
+        message.getWakeSeconds(),
+        message.getRoundTripSeconds());
+  }
+
   public static MembershipProto.FilesAsOf encode(
       WorkerIncarnation member, long asOf, List<FileId> files) {
     return MembershipProto.FilesAsOf.newBuilder()
@@ -140,6 +160,7 @@ public final class MembershipMessageCodec {
         .addAllCoordinators(each(status.coordinators(), NodeAddress::toString))
         .addAllDeadWorkers(each(status.deadWorkers(), WorkerId::name))
         .addAllSilentWorkers(each(status.silentWorkers(), WorkerId::name))
+        .addAllSlowWorkers(each(status.slowWorkers(), WorkerId::name))
         .build();
   }
 
@@ -149,7 +170,8 @@ public final class MembershipMessageCodec {
         message.getCoordinator(),
         each(message.getCoordinatorsList(), NodeAddress::parse),
         each(message.getDeadWorkersList(), WorkerId::new),
-        each(message.getSilentWorkersList(), WorkerId::new));
+        each(message.getSilentWorkersList(), WorkerId::new),
+        each(message.getSlowWorkersList(), WorkerId::new));
   }
 
   public static MembershipProto.DeletionVerdict encode(DeletionVerdict verdict) {

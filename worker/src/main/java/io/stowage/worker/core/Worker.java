@@ -54,6 +54,7 @@ import io.stowage.worker.replica.OutputFileReplicator;
 import io.stowage.worker.replica.ReplicaReceiver;
 import io.stowage.worker.replica.ReplicaSender;
 import io.stowage.worker.scheduler.JobShare;
+import io.stowage.worker.scheduler.ProcessorDemand;
 import io.stowage.worker.scheduler.TaskScheduler;
 import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.CopyLoadBudget;
@@ -229,6 +230,11 @@ public final class Worker implements WorkerApi, AutoCloseable {
             process,
             store.disks().spareBytes(),
             store.disks().error()));
+  }
+
+  /** What tasks have wanted and got of the processors since the previous call. */
+  public ProcessorDemand.Times takeDemand() {
+    return services.scheduler().takeDemand();
   }
 
   /** Whether a stop would now cost some job work. A cordoned worker waits until it would not. */

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -48,6 +49,7 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
   private final PeriodicTask membershipRoutine =
       new PeriodicTask("membership", () -> membership.join().step());
   private final PeriodicTask heartbeatRoutine = new PeriodicTask("heartbeat", this::sendHeartbeats);
+  private volatile Consumer<CoordinatorApi.MembershipStatus> replyListener = _ -> {};
   private volatile WorkerLoad lastLoad = WorkerLoad.IDLE;
 
   /**
@@ -81,6 +83,11 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
 
   WitnessedNumbers witnessed() {
     return witnessed;
+  }
+
+  /** Tells the listener of every answer to a heartbeat. */
+  void whenAnswered(Consumer<CoordinatorApi.MembershipStatus> listener) {
+    replyListener = listener;
   }
 
   /** Joins in the background, as the worker at this address. */
@@ -148,6 +155,7 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
 
   private void onHeartbeatReply(WorkerIncarnation member, CoordinatorApi.MembershipStatus status) {
 
+    replyListener.accept(status);
     peers.noteDead(status.deadWorkers());
     peers.noteSilent(status.silentWorkers());
     if (!status.current()) {

@@ -44,6 +44,7 @@ public final class WorkerNode implements AutoCloseable {
   private final WorkerRpcClientPool peers;
   private final Worker worker;
   private final WorkerMembershipService membershipService;
+  private final PaceSource pace;
   private final WorkerCordon cordon;
   private final NodeAddress address;
 
@@ -51,7 +52,8 @@ public final class WorkerNode implements AutoCloseable {
       WorkerConfig config,
       WorkerDataFolders folders,
       RpcTransport transport,
-      RpcTransport membershipTransport) {
+      RpcTransport membershipTransport,
+      PaceSource pace) {
     this.folders = folders;
     this.membershipTransport = membershipTransport;
     WorkerId id = new WorkerId(config.name());
@@ -73,6 +75,7 @@ public final class WorkerNode implements AutoCloseable {
             MONOTONIC_CLOCK,
             OperatorObserverFactory.NONE);
     PauseLogger pauses = new PauseLogger();
+    this.pace = pace;
     membershipService =
         new WorkerMembershipService(
             config,
@@ -81,10 +84,14 @@ public final class WorkerNode implements AutoCloseable {
             WorkerFileInventory.of(worker.store(), worker::verify),
             () -> {
               pauses.heartbeat();
-              return worker.currentLoad().with(cordon().state());
+              return worker
+                  .currentLoad()
+                  .with(cordon().state())
+                  .with(pace.measure(worker.takeDemand()));
             },
             book,
             Thread.ofPlatform().daemon(false));
+    membershipService.whenAnswered(status -> pace.answered(status.slowWorkers().contains(id)));
     cordon = new WorkerCordon(membershipService, worker::isNeeded);
     worker.store().whileSyncing(membershipService.witnessed()::noteFile);
     NodeAddress bound =
@@ -98,13 +105,18 @@ public final class WorkerNode implements AutoCloseable {
         advertised.port() == 0 ? new NodeAddress(advertised.host(), bound.port()) : advertised;
   }
 
-  /** Returns once the worker listens. It joins the cluster as soon as a coordinator answers. */
+  /** Starts a worker that does not measure its speed. */
   public static WorkerNode start(WorkerConfig config) {
+    return start(config, PaceSource.UNMEASURED);
+  }
+
+  /** Returns once the worker listens. It joins the cluster as soon as a coordinator answers. */
+  public static WorkerNode start(WorkerConfig config, PaceSource pace) {
     WorkerDataFolders folders = WorkerDataFolders.lock(config.data(), config.secrets().clusterId());
     RpcTransport transport = new RpcTransport(config.secrets());
     RpcTransport membershipTransport = new RpcTransport(config.secrets());
     try {
-      WorkerNode node = new WorkerNode(config, folders, transport, membershipTransport);
+      WorkerNode node = new WorkerNode(config, folders, transport, membershipTransport, pace);
       node.membershipService.start(node.address);
       return node;
     } catch (RuntimeException e) {
@@ -154,6 +166,7 @@ public final class WorkerNode implements AutoCloseable {
   @Override
   public void close() {
     membershipService.close();
+    pace.close();
     transport.close();
     membershipTransport.close();
     peers.close();

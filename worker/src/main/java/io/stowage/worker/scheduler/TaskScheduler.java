@@ -53,6 +53,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   private final CoreAllocator allocator;
   private final Set<Task<?>> onThreads = new LinkedHashSet<>();
   private final AtomicInteger lentCores = new AtomicInteger();
+  private final ProcessorDemand demand = new ProcessorDemand();
   private List<Task<?>> toStart = new ArrayList<>();
   private boolean ticking;
   private boolean closed;
@@ -118,6 +119,16 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   private synchronized void noteDiskWait(long nanos) {
     var _ = diskWaitShare();
     diskWaiters.addPulse(nanos);
+  }
+
+  /** What tasks have wanted and got of the processors since the previous call. */
+  public ProcessorDemand.Times takeDemand() {
+    List<ProcessorDemand.Account> running;
+    synchronized (this) {
+      running = onThreads.stream().flatMap(task -> task.account.stream()).toList();
+    }
+    running.forEach(ProcessorDemand.Account::count);
+    return demand.take();
   }
 
   /** The tasks that compute or wait for their disks, up to the number of cores. */
@@ -281,6 +292,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     private final Semaphore turn = new Semaphore(0);
     private volatile @Nullable Thread thread;
     private Optional<ThreadActivity> activity = Optional.empty();
+    private volatile Optional<ProcessorDemand.Account> account = Optional.empty();
     private boolean evicted;
     private long suspendedNanos;
     private final DiskWaits diskWaits = new DiskWaits();
@@ -333,10 +345,12 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
           result.completeExceptionally(evicted ? e.getSuppressed()[0] : e);
         }
       }
+      account.ifPresent(ProcessorDemand.Account::count);
       return detach(again);
     }
 
     private void attach() {
+      account = demand.accountOfThisThread();
       synchronized (TaskScheduler.this) {
         thread = Thread.currentThread();
         activity = Optional.of(new ThreadActivity(Thread.currentThread()));

@@ -42,7 +42,7 @@ class WorkerMembershipStateMachineTest {
   private static final WorkerIncarnation FIRST =
       new WorkerIncarnation(new WorkerId("w"), 1, new CatalogOrigin(1, "o"));
   private static final MembershipStatus CURRENT =
-      new MembershipStatus(true, 0, List.of(), List.of(), List.of());
+      new MembershipStatus(true, 0, List.of(), List.of(), List.of(), List.of());
   private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
 
   private final Deque<Object> answers = new ArrayDeque<>();

@@ -12,11 +12,13 @@ import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerPace;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.security.CredentialKey;
 import io.stowage.worker.membership.WorkerCordon;
+import io.stowage.worker.node.PaceSource;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import io.stowage.worker.replica.ComputedCopyMode;
@@ -30,6 +32,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -46,6 +49,8 @@ final class SimulatedCluster {
             throw new AssertionError("the simulated network uses no certificates");
           },
           new CredentialKey("0".repeat(64)));
+  private static final int SLOW_BEATS = 10;
+  private static final int TURNS_AT_BEING_SLOW = 12;
   private static final long WORKER_MEMORY = 256 << 20;
   private static final int MAX_QUEUED = 100;
 
@@ -137,11 +142,20 @@ final class SimulatedCluster {
       cordons.remove(host.id());
       process.start(
           () -> {
-            WorkerNode node = WorkerNode.start(config);
+            WorkerNode node = WorkerNode.start(config, paceOf(host));
             startedWorkers.add(node);
             cordons.put(host.id(), node.cordon());
           });
     }
+  }
+
+  /** The workers take turns at saying that they stall, so that some are taken for slow. */
+  private PaceSource paceOf(WorkerHost host) {
+    var beats = new AtomicInteger(SLOW_BEATS * hosts.indexOf(host));
+    return _ ->
+        beats.getAndIncrement() / SLOW_BEATS % TURNS_AT_BEING_SLOW == 1
+            ? new WorkerPace(0, 0, 0, 1, 0)
+            : WorkerPace.UNKNOWN;
   }
 
   /** Acts on a worker's cordon in its own process. Does nothing unless the worker has started. */

@@ -1,0 +1,21 @@
+package io.stowage.protocol.link;
+
+/**
+ * What a worker has measured of its own speed. Only a coordinator can judge these figures, since
+ * they mean something only beside those of the other workers.
+ *
+ * @param wantedSeconds for how long its tasks have wanted a processor since the last heartbeat, not
+ *     counting their waits for a turn, a disk or a link
+ * @param obtainedSeconds the processor time that they got meanwhile
+ * @param referenceSeconds the processor time of a fixed piece of work, or zero if it is not known
+ * @param wakeSeconds how long a thread has lately waited to run once it was due, as a call would
+ * @param roundTripSeconds how long its heartbeats have lately waited for their first answer
+ */
+public record WorkerPace(
+    double wantedSeconds,
+    double obtainedSeconds,
+    double referenceSeconds,
+    double wakeSeconds,
+    double roundTripSeconds) {
+  public static final WorkerPace UNKNOWN = new WorkerPace(0, 0, 0, 0, 0);
+}

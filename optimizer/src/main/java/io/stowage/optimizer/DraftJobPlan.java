@@ -1,5 +1,6 @@
 package io.stowage.optimizer;
 
+import io.stowage.model.plan.Join;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
@@ -101,7 +102,8 @@ record DraftJobPlan(
   }
 
   int firstFreeColumnId() {
-    Stream<Column> logical = nodes().flatMap(node -> node.columns().stream());
+    Stream<Column> logical = nodes().flatMap(node ->
+    Stream.concat(node.columns().stream(), node.operator() instanceof Join join ? join.eitherKeys().stream() : Stream.empty()));
     Stream<Column> states =
         finished.values().stream()
             .flatMap(PhysicalPlan::nodes)

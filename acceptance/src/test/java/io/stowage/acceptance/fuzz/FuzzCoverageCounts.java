@@ -2,6 +2,12 @@ package io.stowage.acceptance.fuzz;
 
 import static java.util.stream.Collectors.joining;
 
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.plan.PhysicalJoin;
+import java.util.Collections;
+import io.stowage.model.expr.SortKey;
+import java.util.function.Function;
+import io.stowage.model.property.Distribution;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationDetector;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
 import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
@@ -33,6 +39,8 @@ final class FuzzCoverageCounts {
   static final String DEPENDENT_KEYS = "plans with dependent keys";
   static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";
+  static final String FULL_JOINS_ROUTED = "plans with a full join routed by either side";
+  static final String FULL_JOINS_SORTED = "plans with a full join sorted by either side";
   static final String GAVE_WAY = "transformed plans that gave way";
   static final String GAVE_WAY_LATE = "transformed plans that gave way after moving rows";
 
@@ -82,6 +90,9 @@ final class FuzzCoverageCounts {
         outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::hasDependentKeys));
     add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
     add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::picksRows));
+    add(FULL_JOINS_ROUTED, claimsEitherKey(outcome, node ->
+        node.distribution() instanceof Distribution.Partitioned routed ? routed.keys() : List.of()));
+    add(FULL_JOINS_SORTED, claimsEitherKey(outcome, node -> node.delivered().order().stream().map(SortKey::column).toList()));
     add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
     add(
         STORED_JOINS_READ,
@@ -103,6 +114,11 @@ final class FuzzCoverageCounts {
 
   private static boolean reads(FuzzJobOutcome outcome, Class<? extends TablePart> part) {
     return scans(outcome.run().plan()).stream().map(Scan::part).anyMatch(part::isInstance);
+  }
+
+  private static boolean claimsEitherKey(FuzzJobOutcome outcome, Function<PhysicalPlan, List<? extends ColumnOrLiteral>> claimed) {
+    return outcome.run().plan().nodes().anyMatch(node -> node.operator() instanceof PhysicalJoin join
+        && !Collections.disjoint(join.join().eitherKeys(), claimed.apply(node)));
   }
 
   private static boolean hasDependentKeys(PhysicalPlan node) {

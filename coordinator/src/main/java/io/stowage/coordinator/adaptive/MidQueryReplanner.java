@@ -154,7 +154,9 @@ final class MidQueryReplanner {
       measured.put(
           stage.id(), finished.contains(stage.id()) ? stage.output() : stage.plan().estimate());
     }
-    if (time().compareTo(enough) < 0 && !isVeryLarge()) {
+    boolean losesOrder = stages.stream().map(StageExecution::plan)
+        .anyMatch(stage -> !ReadyFragmentFinder.returnsItsSortKeys(stage));
+    if (losesOrder || (time().compareTo(enough) < 0 && !isVeryLarge())) {
       replan(Optional.empty());
     }
   }

@@ -180,8 +180,11 @@ final class ReadyFragmentFinder {
 
   /** Whether a scan of this subtree's output would have every column that it is sorted by. */
   static boolean canBeMaterialized(PhysicalPlan subtree) {
-    return !NaiveExchangePointFinder.isReplicated(subtree)
-        && subtree.delivered().order().stream()
+    return !NaiveExchangePointFinder.isReplicated(subtree) && returnsItsSortKeys(subtree);
+  }
+
+  static boolean returnsItsSortKeys(PhysicalPlan subtree) {
+    return subtree.delivered().order().stream()
             .allMatch(key -> subtree.columns().contains(key.column()));
   }
 

@@ -135,9 +135,14 @@ final class JoinOutputProducer {
     if (search != null) {
       search.releaseBuild();
     }
-    while (unpairedBuildRows != UnpairedRowOutputMode.NONE && buildRow < buildEnd) {
+    return nextOfBuildBefore(buildEnd);
+  }
+
+  /** Likewise for the build rows before one, which no further probe row may match. */
+  @Nullable Batch nextOfBuildBefore(int end) {
+    while (unpairedBuildRows != UnpairedRowOutputMode.NONE && buildRow < end) {
       int from = buildRow;
-      buildRow = Math.min(buildEnd, from + Batch.TARGET_ROWS);
+      buildRow = Math.min(end, from + Batch.TARGET_ROWS);
       int count = unpairedBuildRows.choose(buildMatched, from, buildRow, scratch);
       if (count > 0) {
         return nulls(roles.probeColumns(), count)

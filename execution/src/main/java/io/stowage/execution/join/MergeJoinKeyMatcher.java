@@ -59,8 +59,17 @@ final class MergeJoinKeyMatcher {
 
   /** Skips the probe's runs up to and including the one with this key. */
   void skipThrough(MergeJoinKeyRuns probe, Batch key) {
+    skip(probe, key, true);
+  }
+
+  /** Skips the probe's runs before this key. */
+  void skipTo(MergeJoinKeyRuns probe, Batch key) {
+    skip(probe, key, false);
+  }
+
+  private void skip(MergeJoinKeyRuns probe, Batch key, boolean includesKey) {
     RowComparator comparator = order.between(probe.keys, key);
-    while (probeRun < probe.count && comparator.compare(probe.starts[probeRun], 0) <= 0) {
+    while (probeRun < probe.count && comparator.compare(probe.starts[probeRun], 0) < (includesKey ? 1 : 0)) {
       probeRun++;
     }
   }

@@ -33,16 +33,27 @@ public final class MergeJoinOperator implements BatchOperator {
   private final MergeJoinBuildReader buildReader;
   private final JoinOutputProducer producer;
   private final MergeJoinKeyMatcher match;
-  private final EqualKeyRuns probeRuns = new EqualKeyRuns();
+  private final List<Column> columns;
+ private final @Nullable FullJoinOrder fullOrder;
+ private final EqualKeyRuns probeRuns = new EqualKeyRuns();
   private @Nullable MergeJoinKeyRuns probe;
   private MergeJoinBuildReader.@Nullable InMemory keyGroups;
   private @Nullable BiConsumer<Batch, JoinMatchCandidates> finder;
   private @Nullable BatchOperator hotKey;
+  /** The hot key, while the probe rows before it are still to be returned. */
+  private @Nullable Batch beforeHotKey;
+
   private boolean buildEnded;
 
-  public MergeJoinOperator(
-      TaskContext context, MergeJoin plan, BatchOperator left, BatchOperator right) {
-    Join join = plan.join();
+  public MergeJoinOperator(TaskContext context, MergeJoin plan, BatchOperator left, BatchOperator right) {
+    this(context, plan, left, right, false);
+  }
+
+  /** With {@code keepsOrder}, a FULL join that hashes no key returns its rows in the keys' order. */
+  public MergeJoinOperator(TaskContext context, MergeJoin plan, BatchOperator left, BatchOperator right, boolean keepsOrder) {
+    this.fullOrder = keepsOrder && !plan.orderOfEither().isEmpty() ? new FullJoinOrder(plan) : null;
+    this.columns = plan.join().output();
+    Join join = fullOrder == null ? plan.join() : fullOrder.join();
     JoinSide build = join.kind() == JoinKind.RIGHT ? JoinSide.LEFT : JoinSide.RIGHT;
     List<BatchOperator> inputs =
         List.of(
@@ -62,7 +73,7 @@ public final class MergeJoinOperator implements BatchOperator {
 
   @Override
   public List<Column> columns() {
-    return roles.join().output();
+    return columns;
   }
 
   @Override
@@ -73,10 +84,15 @@ public final class MergeJoinOperator implements BatchOperator {
 
   @Override
   public @Nullable Batch next() {
+    Batch rows = nextJoined();
+    return rows == null || fullOrder == null ? rows : fullOrder.withoutKeys(rows);
+  }
+
+  private @Nullable Batch nextJoined() {
     while (true) {
-      Batch rows = hotKey != null ? hotKey.next() : producer.next();
+      Batch rows = hotKey != null ? nextOfHotKey(hotKey) : producer.next();
       if (rows != null) {
-        return rows;
+        return fullOrder == null || keyGroups == null ? rows : fullOrder.interleave(rows, keyGroups, producer);
       }
       hotKey = null;
       if (buildEnded) {
@@ -102,6 +118,20 @@ public final class MergeJoinOperator implements BatchOperator {
       }
       nextKeyGroups();
     }
+  }
+
+  /** A hash join that returns unmatched build rows keeps no order, so it gets just its one key. */
+  private @Nullable Batch nextOfHotKey(BatchOperator join) {
+    MergeJoinKeyRuns runs = beforeHotKey == null ? null : pendingProbe();
+    if (beforeHotKey != null && runs != null) {
+      int from = match.probeRun;
+      match.skipTo(runs, beforeHotKey);
+      if (from < match.probeRun) {
+        return probeRunsAlone(runs, from, match.probeRun);
+      }
+    }
+    beforeHotKey = null;
+    return join.next();
   }
 
   private boolean hashesKeyGroups() {
@@ -151,7 +181,7 @@ public final class MergeJoinOperator implements BatchOperator {
       }
       case MergeJoinBuildReader.Spilled(Batch key, BatchOperator rows) -> {
         List<BatchOperator> inputs = roles.build().pair(rows, new ProbeRowsUpToKey(key));
-        HashJoin plan = new HashJoin(roles.join(), roles.build());
+        HashJoin plan = new HashJoin(roles.join(), roles.build()); beforeHotKey = fullOrder == null ? null : key;
         hotKey =
             new HashJoinOperator(
                 context,
@@ -168,9 +198,14 @@ public final class MergeJoinOperator implements BatchOperator {
     if (runs == null) {
       return null;
     }
-    int[] rest = IntStream.range(runs.starts[match.probeRun], runs.rows.rows()).toArray();
+    int from = match.probeRun;
     match.probeRun = runs.count;
-    return producer.probeRowsAlone(runs.rows, rest, rest.length);
+    return probeRunsAlone(runs, from, runs.count);
+  }
+
+  private @Nullable Batch probeRunsAlone(MergeJoinKeyRuns runs, int from, int to) {
+    int[] rows = IntStream.range(runs.starts[from], runs.starts[to]).toArray();
+    return producer.probeRowsAlone(runs.rows, rows, rows.length);
   }
 
   @Override

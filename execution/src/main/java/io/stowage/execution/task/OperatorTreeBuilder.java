@@ -233,7 +233,7 @@ final class OperatorTreeBuilder {
             follower,
             () -> filterBuilder.buildFiltersFromSorted(merge.directions().getFirst(), sparse));
     List<BatchOperator> inputs = first.pair(filterBuilder, new CoalesceBatchesOperator(second));
-    return new MergeJoinOperator(context, merge, inputs.getFirst(), inputs.getLast());
+    return new MergeJoinOperator(context, merge, inputs.getFirst(), inputs.getLast(), !node.order().isEmpty());
   }
 
   private BatchOperator hashJoin(NumberedPlanNode node, HashJoin join) {

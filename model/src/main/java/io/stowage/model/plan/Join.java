@@ -1,5 +1,6 @@
 package io.stowage.model.plan;
 
+import java.util.Optional;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import java.util.List;
@@ -20,8 +21,14 @@ public record Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> ou
    * An equality between two columns of one key type.
    *
    * @param nullSafe whether NULL matches NULL
+   * @param either in a FULL join, a name for {@code coalesce(left, right)}. The join does not return
+   *     it, but its rows may be partitioned and sorted by it, as by a column that was dropped.
    */
-  public record Key(Column left, Column right, boolean nullSafe) {
+  public record Key(Column left, Column right, boolean nullSafe, Optional<Column> either) {
+    public Key(Column left, Column right, boolean nullSafe) {
+      this(left, right, nullSafe, Optional.empty());
+    }
+
     public Column on(JoinSide side) {
       return side == JoinSide.LEFT ? left : right;
     }
@@ -29,6 +36,11 @@ public record Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> ou
 
   public List<Column> keysOn(JoinSide side) {
     return keys.stream().map(key -> key.on(side)).toList();
+  }
+
+  /** The names that the keys have for the value of either side. */
+  public List<Column> eitherKeys() {
+    return keys.stream().flatMap(key -> key.either().stream()).toList();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.stowage.optimizer.check;
 import static io.stowage.model.expr.ScalarFunction.CAST;
 import static io.stowage.model.expr.ScalarFunction.IN;
 
+import java.util.ArrayList;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -24,6 +25,20 @@ final class ExpressionFactRules {
       facts.addNotNull(column);
     }
     addSame(column, value, facts);
+    List<Column> alternatives = new ArrayList<>();
+    if (collectAlternatives(value, alternatives) && alternatives.size() > 1) {
+      facts.wholeOf(alternatives).ifPresent(whole -> facts.addEquality(column, whole));
+    }
+  }
+
+  /** Whether a value is the first of some columns that is not NULL. Those are added to the list. */
+  private static boolean collectAlternatives(Expr value, List<Column> columns) {
+    return switch (withoutKeyCasts(value)) {
+      case Column column -> columns.add(column);
+      case FunctionCall call -> call.function() == ScalarFunction.COALESCE
+          && call.arguments().stream().allMatch(argument -> collectAlternatives(argument, columns));
+      case Literal _ -> false;
+    };
   }
 
   static void addTrue(Expr condition, VerifiedFacts facts) {

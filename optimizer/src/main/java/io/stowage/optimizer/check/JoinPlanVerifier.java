@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import java.util.ArrayList;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.SortKey;
@@ -44,7 +45,7 @@ final class JoinPlanVerifier {
         switch (join.kind()) {
           case INNER, LEFT, SEMI, ANTI -> left.order();
           case RIGHT -> right.order();
-          case FULL -> List.of();
+          case FULL -> merge.directions().size() == join.keys().size() ? merge.orderOfEither() : List.of();
         };
     return output(order, claim);
   }
@@ -70,8 +71,8 @@ final class JoinPlanVerifier {
           "matching rows may be in different tasks: its inputs are %s and %s"
               .formatted(left, right));
     }
-    return Stream.of(JoinSide.values())
-        .map(side -> output.delivering(distributionBy(side, claim), order))
+    return Stream.concat(Stream.of(JoinSide.values()).map(side -> distributionBy(side, claim)), Stream.of(distributionByEither(claim, facts)))
+        .map(distribution -> output.delivering(distribution, order))
         .filter(candidate -> candidate.isSpreadAs(claim))
         .findFirst()
         .orElse(output);
@@ -87,6 +88,9 @@ final class JoinPlanVerifier {
       PlanRejection.require(
           key.left().type().keyType().equals(key.right().type().keyType()),
           "a key compares values that hash differently");
+      PlanRejection.require(
+          key.either().stream().allMatch(either -> either.type().keyType().equals(key.left().type().keyType())),
+          "the value of either side does not hash as its keys do");
     }
     List<Column> both = Stream.concat(left.columns().stream(), right.columns().stream()).toList();
     VerifiedOperatorProperties pairs =
@@ -114,6 +118,29 @@ final class JoinPlanVerifier {
             && input.isSpreadAs(claim)
         ? claim
         : Distribution.SCATTERED;
+  }
+
+  /**
+   * The claim, if its keys name the values of either side of a FULL join, and each input meets it
+   * with its own side's keys in their place. Every output row has the keys of an input row.
+   */
+  private Distribution distributionByEither(Distribution claim, VerifiedFacts facts) {
+    if (join.kind() != JoinKind.FULL || !(claim instanceof Distribution.Partitioned routed)) {
+      return Distribution.SCATTERED;
+    }
+    for (JoinSide side : JoinSide.values()) {
+      List<ColumnOrLiteral> own = new ArrayList<>();
+      for (ColumnOrLiteral claimed : routed.keys()) {
+        join.keys().stream()
+            .filter(key -> key.either().filter(either -> facts.areEqual(either, claimed)).isPresent())
+            .findFirst()
+            .ifPresent(key -> own.add(key.on(side)));
+      }
+      if (!side.of(inputs).isSpreadAs(new Distribution.Partitioned(routed.scheme(), own, routed.nullsTogether()))) {
+        return Distribution.SCATTERED;
+      }
+    }
+    return claim;
   }
 
   private boolean areCoPartitioned() {

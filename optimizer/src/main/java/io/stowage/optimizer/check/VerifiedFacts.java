@@ -43,7 +43,11 @@ final class VerifiedFacts {
     }
   }
 
+  /** Each of {@code a} and {@code b} is NULL or equals {@code whole}, which is NULL if both are. */
+  private record Halves(int a, int b, int whole) {}
+
   private final FactVariableRegistry variables;
+  private final List<Halves> halves = new ArrayList<>();
   private final List<Dependency> dependencies = new ArrayList<>();
 
   /** Disjoint sets of variables of one key type that are equal in every row. */
@@ -116,6 +120,37 @@ final class VerifiedFacts {
   void addFunction(List<Column> arguments, Column result, boolean keepsNull) {
     dependencies.add(
         new Dependency(variables.of(arguments), just(variables.of(result)), keepsNull));
+  }
+
+  /** {@code whole} has the value of whichever of two columns is not NULL, and they never differ. */
+  void addHalves(Column a, Column b, Column whole) {
+    halves.add(new Halves(variables.of(a), variables.of(b), variables.of(whole)));
+    addFunction(List.of(a, b), whole, true);
+  }
+
+  /** A column that each of these equals unless it is NULL, and that is NULL only if they all are. */
+  Optional<ColumnOrLiteral> wholeOf(List<Column> columns) {
+    BitSet nullWithAll = spread(variables.of(columns), true);
+    columns.forEach(column -> nullWithAll.and(spread(just(variables.of(column)), false)));
+    return nullWithAll.stream().mapToObj(variables::operand).flatMap(Optional::stream)
+        .filter(Column.class::isInstance).findFirst();
+  }
+
+  /** These variables, their equals, and the wholes of which they are both halves or else one. */
+  private BitSet spread(BitSet start, boolean needsBoth) {
+    BitSet reached = (BitSet) start.clone();
+    for (int size = -1; size != reached.cardinality(); ) {
+      size = reached.cardinality();
+      classes.stream().filter(reached::intersects).forEach(reached::or);
+      for (Halves pair : halves) {
+        boolean a = reached.get(pair.a());
+        boolean b = reached.get(pair.b());
+        if (needsBoth ? a && b : a || b) {
+          reached.set(pair.whole());
+        }
+      }
+    }
+    return reached;
   }
 
   void addNotNull(Column column) {
@@ -200,7 +235,7 @@ final class VerifiedFacts {
    */
   VerifiedFacts padded(int padding) {
     VerifiedFacts padded = new VerifiedFacts(variables, identity);
-    padded.defined.or(defined);
+    padded.defined.or(defined); padded.halves.addAll(halves);
     BitSet distinguishing = (BitSet) notNull.clone();
     for (BitSet members : classes) {
       BitSet columns = (BitSet) members.clone();
@@ -296,6 +331,9 @@ final class VerifiedFacts {
               each.apply(dependency.from()), each.apply(dependency.to()), dependency.keepsNull()));
     }
     classes.forEach(members -> renumbered.classes.add(each.apply(members)));
+    for (Halves pair : halves) {
+      renumbered.halves.add(new Halves(numbering.applyAsInt(pair.a()), numbering.applyAsInt(pair.b()), numbering.applyAsInt(pair.whole())));
+    }
     renumbered.notNull.or(each.apply(notNull));
     renumbered.defined.or(each.apply(defined));
     return renumbered;
@@ -303,7 +341,7 @@ final class VerifiedFacts {
 
   private void addAll(VerifiedFacts other) {
     PlanRejection.require(!defined.intersects(other.defined), "both inputs define the same column");
-    dependencies.addAll(other.dependencies);
+    dependencies.addAll(other.dependencies); halves.addAll(other.halves);
     if (classes.isEmpty()) {
       classes.addAll(other.classes);
     } else {

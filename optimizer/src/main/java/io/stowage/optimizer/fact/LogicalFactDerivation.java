@@ -1,5 +1,6 @@
 package io.stowage.optimizer.fact;
 
+import java.util.Optional;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -111,12 +112,26 @@ public final class LogicalFactDerivation {
     if (withoutHarmlessCast(value) instanceof ColumnOrLiteral operand) {
       return facts.withEqual(column, operand);
     }
+    Optional<Column> ofEitherSide = coalescedKeys(value, facts);
+    if (ofEitherSide.isPresent()) {
+      return facts.withEqual(column, ofEitherSide.get());
+    }
     // -0.0 equals 0.0 but casts to different text, so equal DOUBLEs do not determine the values
     // computed from them.
     List<Column> arguments = value.columns().toList();
     return arguments.stream().anyMatch(argument -> argument.type().equalValuesMayDiffer())
         ? facts
         : facts.withDependency(ColumnSet.of(arguments), ColumnSet.of(column));
+  }
+
+  private static Optional<Column> coalescedKeys(Expr value, LogicalFacts facts) {
+    Expr bare = withoutHarmlessCast(value);
+    if (!(bare instanceof FunctionCall call) || call.function() != ScalarFunction.COALESCE) {
+      return bare instanceof Column column ? Optional.of(column) : Optional.empty();
+    }
+    List<Column> columns =
+        call.arguments().stream().flatMap(one -> coalescedKeys(one, facts).stream()).toList();
+    return columns.size() == call.arguments().size() ? facts.coalesced(columns) : Optional.empty();
   }
 
   private static Expr withoutHarmlessCast(Expr value) {
@@ -132,9 +147,9 @@ public final class LogicalFactDerivation {
     List<LogicalFacts> inputs = List.of(left, right);
     return switch (join.kind()) {
       case INNER -> inner(join, left, right);
-      case LEFT -> outer(join, JoinSide.LEFT, inputs);
-      case RIGHT -> outer(join, JoinSide.RIGHT, inputs);
-      case FULL -> left.padded().pairedWith(right.padded());
+      case LEFT -> outer(join, JoinSide.LEFT, inputs).withKeyPairs(join.keys(), key -> Optional.of(key.left()));
+      case RIGHT -> outer(join, JoinSide.RIGHT, inputs).withKeyPairs(join.keys(), key -> Optional.of(key.right()));
+      case FULL -> left.padded().pairedWith(right.padded()).withColumns(join.eitherKeys()).withKeyPairs(join.keys(), Join.Key::either);
       case SEMI -> matched(join, JoinSide.LEFT, left);
       case ANTI -> left;
     };

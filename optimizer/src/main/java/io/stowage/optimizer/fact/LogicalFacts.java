@@ -1,5 +1,7 @@
 package io.stowage.optimizer.fact;
 
+import java.util.function.Function;
+import io.stowage.model.plan.Join;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
@@ -38,6 +40,7 @@ public final class LogicalFacts {
   private final Optional<ColumnSet> key;
 
   private final ColumnSet notNull;
+  private final List<KeyPair> keyPairs;
   private final Map<ColumnSet, ColumnSet> closures = new HashMap<>();
 
   /** Filled at the first lookup among many classes. */
@@ -46,23 +49,26 @@ public final class LogicalFacts {
   /** Rows that agree in {@code from} agree in {@code to}. */
   private record Dependency(ColumnSet from, ColumnSet to) {}
 
+  /** Two keys of an outer join. They never have different values, and {@code either} has theirs. */
+  private record KeyPair(Column a, Column b, Column either) {}
+
   private LogicalFacts(
       ColumnSet scope,
       List<ColumnEquivalenceClass> equivalences,
       List<Dependency> dependencies,
       Optional<ColumnSet> key,
-      ColumnSet notNull) {
+      ColumnSet notNull, List<KeyPair> keyPairs) {
     this.scope = scope;
     this.equivalences = equivalences;
     this.dependencies = dependencies;
     this.key = key;
-    this.notNull = notNull;
+    this.notNull = notNull; this.keyPairs = keyPairs;
   }
 
   /** Nothing is known about these columns. */
   public static LogicalFacts none(List<Column> columns) {
     return new LogicalFacts(
-        ColumnSet.of(columns), List.of(), List.of(), Optional.empty(), ColumnSet.EMPTY);
+        ColumnSet.of(columns), List.of(), List.of(), Optional.empty(), ColumnSet.EMPTY, List.of());
   }
 
   public ColumnSet scope() {
@@ -89,6 +95,11 @@ public final class LogicalFacts {
       for (Dependency dependency : dependencies) {
         if (known.containsAll(dependency.from())) {
           known = known.with(dependency.to());
+        }
+      }
+    for (KeyPair pair : keyPairs) {
+        if (known.contains(pair.a()) && known.contains(pair.b())) {
+          known = known.with(pair.either());
         }
       }
     } while (!known.equals(afterEquivalences));
@@ -149,6 +160,22 @@ public final class LogicalFacts {
     return Optional.empty();
   }
 
+  /** A column that always has the value of COALESCE over these, if they are keys of outer joins. */
+  Optional<Column> coalesced(List<Column> columns) {
+    List<Column> rest = new ArrayList<>(columns);
+    // A pair comes after the pairs of the joins below it.
+    for (KeyPair pair : keyPairs) {
+      ColumnSet a = equivalents(pair.a());
+      ColumnSet b = equivalents(pair.b());
+      if (rest.stream().anyMatch(a::contains) && rest.stream().anyMatch(b::contains)) {
+        rest.removeIf(column -> a.contains(column) || b.contains(column));
+        rest.add(pair.either());
+      }
+    }
+    return Optional.of(rest.getFirst())
+        .filter(first -> rest.stream().allMatch(other -> same(first, other)));
+  }
+
   public Optional<Literal> constant(ColumnOrLiteral operand) {
     return equivalenceOf(operand).constant();
   }
@@ -185,7 +212,7 @@ public final class LogicalFacts {
     }
     ColumnEquivalenceClass joined = ColumnEquivalenceClass.of(a).with(ColumnEquivalenceClass.of(b));
     return new LogicalFacts(
-        scope, merge(equivalences, List.of(joined)), dependencies, key, notNull);
+        scope, merge(equivalences, List.of(joined)), dependencies, key, notNull, keyPairs);
   }
 
   /** Each of the first columns equals the second at its position. */
@@ -197,28 +224,37 @@ public final class LogicalFacts {
                     ColumnEquivalenceClass.of(first.get(i))
                         .with(ColumnEquivalenceClass.of(second.get(i))))
             .toList();
-    return new LogicalFacts(scope, merge(equivalences, pairs), dependencies, key, notNull);
+    return new LogicalFacts(scope, merge(equivalences, pairs), dependencies, key, notNull, keyPairs);
+  }
+
+  /** Adds the pairs of an outer join's keys, each with the column that has the value of either. */
+  LogicalFacts withKeyPairs(List<Join.Key> keys, Function<Join.Key, Optional<Column>> either) {
+    List<KeyPair> pairs = new ArrayList<>(keyPairs);
+    for (Join.Key pair : keys) {
+      either.apply(pair).ifPresent(value -> pairs.add(new KeyPair(pair.left(), pair.right(), value)));
+    }
+    return new LogicalFacts(scope, equivalences, dependencies, key, notNull, pairs);
   }
 
   LogicalFacts withNotNull(Collection<Column> columns) {
     return new LogicalFacts(
-        scope, equivalences, dependencies, key, notNull.with(ColumnSet.of(columns)));
+        scope, equivalences, dependencies, key, notNull.with(ColumnSet.of(columns)), keyPairs);
   }
 
   LogicalFacts withColumns(Collection<Column> columns) {
     return new LogicalFacts(
-        scope.with(ColumnSet.of(columns)), equivalences, dependencies, key, notNull);
+        scope.with(ColumnSet.of(columns)), equivalences, dependencies, key, notNull, keyPairs);
   }
 
   LogicalFacts withDependency(ColumnSet from, ColumnSet to) {
     return new LogicalFacts(
-        scope, equivalences, concat(dependencies, List.of(new Dependency(from, to))), key, notNull);
+        scope, equivalences, concat(dependencies, List.of(new Dependency(from, to))), key, notNull, keyPairs);
   }
 
   LogicalFacts withKey(Collection<Column> columns) {
     ColumnSet unique = ColumnSet.of(columns);
     return new LogicalFacts(
-            scope, equivalences, dependenciesWithKey(), Optional.of(unique), notNull)
+            scope, equivalences, dependenciesWithKey(), Optional.of(unique), notNull, keyPairs)
         .withDependency(key.orElse(unique), unique);
   }
 
@@ -226,7 +262,7 @@ public final class LogicalFacts {
   LogicalFacts groupedBy(List<Column> keys) {
     ColumnSet grouping = ColumnSet.of(keys);
     return new LogicalFacts(
-        closure(grouping), equivalences, dependenciesWithKey(), Optional.of(grouping), notNull);
+        closure(grouping), equivalences, dependenciesWithKey(), Optional.of(grouping), notNull, keyPairs);
   }
 
   /** The facts about pairs of one of these rows and one of the other's. */
@@ -237,7 +273,7 @@ public final class LogicalFacts {
         merge(equivalences, other.equivalences),
         concat(dependenciesWithKey(), other.dependenciesWithKey()),
         key.flatMap(mine -> other.key.map(mine::with)),
-        notNull.with(other.notNull));
+        notNull.with(other.notNull), concat(keyPairs, other.keyPairs));
   }
 
   /**
@@ -250,7 +286,7 @@ public final class LogicalFacts {
     Optional<ColumnSet> pairKey =
         atMostOneMatch ? key : key.flatMap(mine -> other.key.map(mine::with));
     return new LogicalFacts(
-        pairs.scope, pairs.equivalences, pairs.dependencies, pairKey, pairs.notNull);
+        pairs.scope, pairs.equivalences, pairs.dependencies, pairKey, pairs.notNull, pairs.keyPairs);
   }
 
   /**
@@ -262,7 +298,7 @@ public final class LogicalFacts {
         equivalences.stream().map(ColumnEquivalenceClass::withoutConstant).toList();
     List<Dependency> surviving =
         dependenciesWithKey().stream().filter(d -> d.from().intersects(notNull)).toList();
-    return new LogicalFacts(scope, equalities, surviving, Optional.empty(), ColumnSet.EMPTY);
+    return new LogicalFacts(scope, equalities, surviving, Optional.empty(), ColumnSet.EMPTY, keyPairs);
   }
 
   private List<Dependency> dependenciesWithKey() {

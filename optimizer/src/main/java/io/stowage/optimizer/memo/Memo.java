@@ -1,5 +1,8 @@
 package io.stowage.optimizer.memo;
 
+import java.util.ArrayList;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -100,8 +103,7 @@ public final class Memo {
   /** The group of a plan whose joins stay as they are. */
   public MemoGroup addAsWritten(LogicalPlan plan) {
     return group(
-        new MemoExpression(
-            plan.operator(), plan.inputs().stream().map(this::addAsWritten).toList()));
+        new MemoExpression(withEitherKeys(plan.operator()), plan.inputs().stream().map(this::addAsWritten).toList()));
   }
 
   /** The group of a plan whose inner joins may be reordered. */
@@ -145,8 +147,7 @@ public final class Memo {
       return whole;
     }
     return group(
-        new MemoExpression(
-            plan.operator(), plan.inputs().stream().map(this::addReordering).toList()));
+        new MemoExpression(withEitherKeys(plan.operator()), plan.inputs().stream().map(this::addReordering).toList()));
   }
 
   /** The final aggregate that merges the states of a partial one. */
@@ -161,6 +162,20 @@ public final class Memo {
                         .map(call -> newColumn(call.output().name() + "_state", call.stateType()))
                         .toList()));
     return new Aggregate(aggregate.keys(), aggregate.calls(), Optional.of(columns));
+  }
+
+  /** A FULL join gets a name for the value of each pair of keys, in which to state its layout. */
+  private LogicalOperator withEitherKeys(LogicalOperator operator) {
+    if (!(operator instanceof Join join) || join.kind() != JoinKind.FULL) {
+      return operator;
+    }
+    List<Join.Key> keys = new ArrayList<>();
+    for (Join.Key key : join.keys()) {
+      Column either =
+          key.either().orElseGet(() -> newColumn("either_" + key.left().name(), key.left().type().keyType()));
+      keys.add(new Join.Key(key.left(), key.right(), key.nullSafe(), Optional.of(either)));
+    }
+    return new Join(join.kind(), keys, join.residual(), join.output());
   }
 
   MemoGroup group(MemoExpression only) {

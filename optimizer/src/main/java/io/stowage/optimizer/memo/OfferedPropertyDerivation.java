@@ -67,16 +67,20 @@ public final class OfferedPropertyDerivation {
     for (JoinSide side : List.of(larger, larger.other())) {
       OfferedProperties offers = side.of(inputs).offers();
       offers = offers.plus(carriedAcross(join, side, inputs));
+      if (join.kind() == JoinKind.FULL) {
+        offers = side.of(inputs).offers().renamed(partners(join, side, side.of(inputs), Join.Key::either)).plus(offers);
+      }
       routings.addAll(offers.routings());
       orders.addAll(offers.orders());
     }
     if (!join.keys().isEmpty()) {
       OfferedPartitioning fresh = repartitioned(join, left, right, costs);
       routings.add(fresh);
-      routings.addAll(
-          new OfferedProperties(List.of(fresh), List.of(), false, false)
-              .renamed(partners(join, JoinSide.LEFT, left))
-              .routings());
+      OfferedProperties moved = new OfferedProperties(List.of(fresh), List.of(), false, false);
+      routings.addAll(moved.renamed(partners(join, JoinSide.LEFT, left, key -> Optional.of(key.right()))).routings());
+      if (join.kind() == JoinKind.FULL) {
+        routings.addAll(moved.renamed(partners(join, JoinSide.LEFT, left, Join.Key::either)).routings());
+      }
     }
     boolean replicated = left.offers().replicated() && right.offers().replicated();
     return new OfferedProperties(
@@ -91,24 +95,18 @@ public final class OfferedPropertyDerivation {
     MemoGroup input = side.of(inputs);
     return join.kind() == JoinKind.INNER
         ? OfferedProperties.NONE
-        : input.offers().renamed(partners(join, side, input));
+        : input.offers().renamed(partners(join, side, input, key -> Optional.of(key.on(side.other()))));
   }
 
+  /** For each column that is one side's key, another column of that key. */
   private static Function<Column, Optional<Column>> partners(
-      Join join, JoinSide side, MemoGroup input) {
+      Join join, JoinSide side, MemoGroup input, Function<Join.Key, Optional<Column>> other) {
     Map<Column, Optional<Column>> found = new HashMap<>();
-    return column -> found.computeIfAbsent(column, _ -> partner(join, side, input, column));
-  }
-
-  private static Optional<Column> partner(
-      Join join, JoinSide side, MemoGroup input, Column column) {
-    ColumnSet equivalents = input.facts().equivalents(column);
-    for (Join.Key key : join.keys()) {
-      if (equivalents.contains(key.on(side))) {
-        return Optional.of(key.on(side.other()));
-      }
-    }
-    return Optional.empty();
+    return column ->
+        found.computeIfAbsent(column, _ -> {
+          ColumnSet equivalents = input.facts().equivalents(column);
+          return join.keys().stream().filter(key -> equivalents.contains(key.on(side))).findFirst().flatMap(other);
+        });
   }
 
   static OfferedProperties aggregate(

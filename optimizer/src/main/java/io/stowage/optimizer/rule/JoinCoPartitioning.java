@@ -96,6 +96,10 @@ record JoinCoPartitioning(
     if (routed.scheme().isOpen() || join.keys().isEmpty()) {
       return List.of();
     }
+    Optional<JoinCoPartitioning> byEither = byEitherSide(routed, join, goal.group().facts());
+    if (byEither.isPresent()) {
+      return List.of(byEither.get());
+    }
     return Stream.of(JoinSide.LEFT, JoinSide.RIGHT)
         .filter(
             side ->
@@ -107,6 +111,32 @@ record JoinCoPartitioning(
                     .stream())
         .limit(1)
         .toList();
+  }
+
+  /**
+   * A row of a FULL join stays where the keys of the side that it has put it. So it is routed by
+   * the value of either side, even by a NULL if both inputs are.
+   */
+  private static Optional<JoinCoPartitioning> byEitherSide(
+      RequiredDistribution.Routed routed, Join join, LogicalFacts facts) {
+    List<Join.Key> links =
+        routed.keys().stream().flatMap(key -> eitherKeyFor(key, join, facts).stream()).toList();
+    if (links.isEmpty() || links.size() < routed.keys().size()) {
+      return Optional.empty();
+    }
+    boolean nullsTogether = routed.nullsTogether() || links.stream().anyMatch(Join.Key::nullSafe);
+    List<RequiredDistribution> asked =
+        Stream.of(JoinSide.values())
+            .<RequiredDistribution>map(side -> new RequiredDistribution.Routed(
+                routed.scheme(), links.stream().<ColumnOrLiteral>map(link -> link.on(side)).toList(), nullsTogether))
+            .toList();
+    return Optional.of(new JoinCoPartitioning(asked, routed, List.of(0, 1)));
+  }
+
+  static Optional<Join.Key> eitherKeyFor(ColumnOrLiteral operand, Join join, LogicalFacts facts) {
+    return join.keys().stream()
+        .filter(key -> key.either().filter(either -> facts.same(operand, either)).isPresent())
+        .findFirst();
   }
 
   /**

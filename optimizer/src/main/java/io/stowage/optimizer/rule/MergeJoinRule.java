@@ -69,7 +69,7 @@ final class MergeJoinRule {
     Set<Join.Key> keys = new LinkedHashSet<>();
     List<SortDirection> directions = new ArrayList<>();
     for (SortKey step : order) {
-      Optional<Join.Key> key = JoinCoPartitioning.keyFor(step.column(), side, join, facts);
+      Optional<Join.Key> key = JoinCoPartitioning.keyFor(step.column(), side, join, facts).or(() -> JoinCoPartitioning.eitherKeyFor(step.column(), join, facts));
       if (key.isEmpty() || !keys.add(key.get())) {
         break;
       }
@@ -93,7 +93,7 @@ final class MergeJoinRule {
               : List.of(JoinSide.LEFT, JoinSide.RIGHT);
       case LEFT, SEMI, ANTI -> List.of(JoinSide.LEFT);
       case RIGHT -> List.of(JoinSide.RIGHT);
-      case FULL -> goal.order().isEmpty() ? List.of(JoinSide.LEFT) : List.of();
+      case FULL -> isEnough(merge, JoinSide.LEFT) ? List.of(JoinSide.LEFT) : List.of();
     };
   }
 
@@ -107,7 +107,8 @@ final class MergeJoinRule {
   }
 
   private boolean isEnough(MergeJoin merge, JoinSide leader) {
-    return goal.group().matcher().implies(merge.orderOf(leader), goal.order());
+    List<SortKey> kept = join.kind() == JoinKind.FULL ? merge.orderOfEither() : merge.orderOf(leader);
+    return goal.group().matcher().implies(kept, goal.order());
   }
 
   private OperatorAlternative step(

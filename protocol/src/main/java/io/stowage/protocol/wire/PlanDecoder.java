@@ -4,6 +4,7 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import java.util.Optional;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -156,7 +157,7 @@ final class PlanDecoder {
             message.getKeysList(),
             key ->
                 new Join.Key(
-                    terms.column(key.getLeft()), terms.column(key.getRight()), key.getNullSafe())),
+                    terms.column(key.getLeft()), terms.column(key.getRight()), key.getNullSafe(), key.hasEither() ? Optional.of(terms.column(key.getEither())) : Optional.empty())),
         terms.expr(message.getResidual()),
         terms.columns(message.getOutputList()));
   }

@@ -4,6 +4,7 @@ import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.definitions;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +70,7 @@ record BinaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
 
   private GeneratedRelation join(
       GeneratedRelation left, GeneratedRelation right, KeyColumnPairs pairs) {
-    String kind = random.oneOf("INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL");
+    String kind = random.oneOf("INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "FULL");
     String join =
         left.rows() * right.rows() <= MOST_PAIRS / 50 && random.percent(8)
             ? "CROSS JOIN " + right.from()
@@ -92,17 +93,35 @@ record BinaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
             columns,
             keyHints,
             (left.rows() + 1) * (right.rows() + 1));
-    GeneratedColumn first = pairs.left().getFirst();
-    GeneratedColumn second = pairs.right().getFirst();
-    if (columns.containsAll(List.of(first, second))
-        && first.family() == second.family()
-        && random.percent(25)) {
-      GeneratedColumn either = scalars.fresh(first.family());
-      return joined.extended(
-          new LinkedHashMap<>(Map.of(either, "coalesce(%s, %s)".formatted(first, second))),
-          keyHints.renamed(Map.of(first, either, second, either)));
+    return random.percent(kind.equals("FULL") ? 75 : 15) ? withMergedKeys(joined, all, left.from() + " " + join, pairs) : joined;
+  }
+
+  /**
+   * Adds the value of either side for each pair of keys, as USING does. Sometimes it is only nearly
+   * that: one side is another column, or a constant takes the place of a NULL.
+   */
+  private GeneratedRelation withMergedKeys(GeneratedRelation joined, List<GeneratedColumn> all, String from, KeyColumnPairs pairs) {
+    SequencedMap<GeneratedColumn, String> merged = new LinkedHashMap<>();
+    Map<GeneratedColumn, GeneratedColumn> names = new HashMap<>();
+    for (int i = 0; i < pairs.left().size(); i++) {
+      GeneratedColumn first = pairs.left().get(i);
+      GeneratedColumn second = pairs.right().get(i);
+      if (first.family() == second.family()) {
+        List<String> values = new ArrayList<>(random.shuffled(List.of(first.name(), second.name())));
+        if (random.percent(8)) {
+          values.set(1, random.among(all.stream().filter(one -> one.family() == first.family()).toList()).name());
+        } else if (random.percent(8)) {
+          values.add(scalars.constant(first.family()));
+        }
+        GeneratedColumn either = scalars.fresh(first.family());
+        merged.put(either, "coalesce(%s)".formatted(list(values)));
+        names.put(first, either);
+        names.put(second, either);
+      }
     }
-    return joined;
+    return merged.isEmpty() ? joined : new GeneratedRelation(
+        "SELECT %s, %s FROM %s".formatted(list(joined.columns()), definitions(merged), from),
+        concat(joined.columns(), merged.keySet()), joined.keyHints().renamed(names), joined.rows());
   }
 
   private GeneratedRelation subquery(

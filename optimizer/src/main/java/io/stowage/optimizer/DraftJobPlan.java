@@ -1,10 +1,10 @@
 package io.stowage.optimizer;
 
-import io.stowage.model.plan.Join;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -102,8 +102,15 @@ record DraftJobPlan(
   }
 
   int firstFreeColumnId() {
-    Stream<Column> logical = nodes().flatMap(node ->
-    Stream.concat(node.columns().stream(), node.operator() instanceof Join join ? join.eitherKeys().stream() : Stream.empty()));
+    Stream<Column> logical =
+        nodes()
+            .flatMap(
+                node ->
+                    Stream.concat(
+                        node.columns().stream(),
+                        node.operator() instanceof Join join
+                            ? join.eitherKeys().stream()
+                            : Stream.empty()));
     Stream<Column> states =
         finished.values().stream()
             .flatMap(PhysicalPlan::nodes)

@@ -136,9 +136,10 @@ final class OptimizerSearchPass {
             (id, plan) -> {
               MemoGroup group = groups.get(id);
               if (group != null) {
-                CostedPlan shared = best(group, vote.winner(id));
+                RequiredProperties layout = layoutThatPays(group, vote, id);
+                CostedPlan shared = best(group, layout);
                 vote.addVotesOf(shared, memo);
-                winners.put(id, vote.winner(id));
+                winners.put(id, layout);
                 materialized.put(id, logical(shared.plan()));
               }
             });
@@ -213,6 +214,26 @@ final class OptimizerSearchPass {
   private LogicalPlan logical(PhysicalPlan chosen) {
     LogicalPlan plan = PhysicalToLogical.of(chosen);
     return memo.tableView().secondLayouts() ? PhysicalToLogical.withWholeScans(plan) : plan;
+  }
+
+  /**
+   * The layout that a shared subplan's readers prefer, unless it costs more than their moving and
+   * sorting the result would. An exchange far below may have many more rows than the result.
+   */
+  private RequiredProperties layoutThatPays(MemoGroup group, SharedSubplanLayoutVote vote, int id) {
+    RequiredProperties preferred = vote.winner(id);
+    if (preferred.equals(RequiredProperties.NOTHING)) {
+      return preferred;
+    }
+    Optional<CostedPlan> laidOut = search(OptimizationGoal.inPlace(group, preferred));
+    double saving = vote.costToReaders(id, group.estimate(), memo.costs());
+    boolean isTooDear =
+        laidOut.isPresent()
+            && laidOut.get().cost() - group.lowerBound() > saving
+            && search(OptimizationGoal.unconstrained(group))
+                .filter(free -> laidOut.get().cost() - free.cost() > saving)
+                .isPresent();
+    return isTooDear ? RequiredProperties.NOTHING : preferred;
   }
 
   private boolean registerIfFinished(int id, LogicalPlan logical) {

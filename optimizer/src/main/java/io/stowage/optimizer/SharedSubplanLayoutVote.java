@@ -1,6 +1,9 @@
 package io.stowage.optimizer;
 
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.optimizer.cost.CostModel;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.memo.MaterializedSubplan;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.property.RequiredDistribution;
@@ -54,5 +57,19 @@ final class SharedSubplanLayoutVote {
             .map(RequiredProperties::order)
             .max(Comparator.comparingInt(List::size))
             .orElse(List.of()));
+  }
+
+  /** What the readers would pay to get the properties that they asked for by themselves. */
+  double costToReaders(int materialized, OutputEstimate rows, CostModel costs) {
+    double cost = 0;
+    for (RequiredProperties wish : votesByOutput.getOrDefault(materialized, List.of())) {
+      RequiredDistribution wanted = wish.distribution();
+      cost += wanted instanceof RequiredDistribution.Any ? 0 : costs.exchange(rows, wanted);
+      cost +=
+          wish.order().isEmpty()
+              ? 0
+              : OperatorCosts.sort(rows, rows.rows() * costs.largestShare(rows, wanted));
+    }
+    return cost;
   }
 }

@@ -2,28 +2,28 @@ package io.stowage.acceptance.fuzz;
 
 import static java.util.stream.Collectors.joining;
 
-import io.stowage.model.expr.ColumnOrLiteral;
-import io.stowage.model.plan.PhysicalJoin;
-import java.util.Collections;
-import io.stowage.model.expr.SortKey;
-import java.util.function.Function;
-import io.stowage.model.property.Distribution;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationDetector;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
 import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.property.Distribution;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TablePart;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -90,9 +90,18 @@ final class FuzzCoverageCounts {
         outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::hasDependentKeys));
     add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
     add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::picksRows));
-    add(FULL_JOINS_ROUTED, claimsEitherKey(outcome, node ->
-        node.distribution() instanceof Distribution.Partitioned routed ? routed.keys() : List.of()));
-    add(FULL_JOINS_SORTED, claimsEitherKey(outcome, node -> node.delivered().order().stream().map(SortKey::column).toList()));
+    add(
+        FULL_JOINS_ROUTED,
+        claimsEitherKey(
+            outcome,
+            node ->
+                node.distribution() instanceof Distribution.Partitioned routed
+                    ? routed.keys()
+                    : List.of()));
+    add(
+        FULL_JOINS_SORTED,
+        claimsEitherKey(
+            outcome, node -> node.delivered().order().stream().map(SortKey::column).toList()));
     add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
     add(
         STORED_JOINS_READ,
@@ -116,9 +125,16 @@ final class FuzzCoverageCounts {
     return scans(outcome.run().plan()).stream().map(Scan::part).anyMatch(part::isInstance);
   }
 
-  private static boolean claimsEitherKey(FuzzJobOutcome outcome, Function<PhysicalPlan, List<? extends ColumnOrLiteral>> claimed) {
-    return outcome.run().plan().nodes().anyMatch(node -> node.operator() instanceof PhysicalJoin join
-        && !Collections.disjoint(join.join().eitherKeys(), claimed.apply(node)));
+  private static boolean claimsEitherKey(
+      FuzzJobOutcome outcome, Function<PhysicalPlan, List<? extends ColumnOrLiteral>> claimed) {
+    return outcome
+        .run()
+        .plan()
+        .nodes()
+        .anyMatch(
+            node ->
+                node.operator() instanceof PhysicalJoin join
+                    && !Collections.disjoint(join.join().eitherKeys(), claimed.apply(node)));
   }
 
   private static boolean hasDependentKeys(PhysicalPlan node) {

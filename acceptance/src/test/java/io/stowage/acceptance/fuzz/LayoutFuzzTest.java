@@ -28,6 +28,8 @@ class LayoutFuzzTest {
                 FuzzCoverageCounts.NEW_ATTEMPTS,
                 FuzzCoverageCounts.DEPENDENT_KEYS,
                 FuzzCoverageCounts.PICKED_ROWS,
+                FuzzCoverageCounts.FULL_JOINS_ROUTED,
+                FuzzCoverageCounts.FULL_JOINS_SORTED,
                 FuzzCoverageCounts.GAVE_WAY,
                 FuzzCoverageCounts.NARROWED_SCANS));
     for (PlanAdaptationKind adaptation : PlanAdaptationKind.values()) {

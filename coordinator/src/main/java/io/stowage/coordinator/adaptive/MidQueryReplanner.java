@@ -154,8 +154,10 @@ final class MidQueryReplanner {
       measured.put(
           stage.id(), finished.contains(stage.id()) ? stage.output() : stage.plan().estimate());
     }
-    boolean losesOrder = stages.stream().map(StageExecution::plan)
-        .anyMatch(stage -> !ReadyFragmentFinder.returnsItsSortKeys(stage));
+    boolean losesOrder =
+        stages.stream()
+            .map(StageExecution::plan)
+            .anyMatch(stage -> !ReadyFragmentFinder.returnsItsSortKeys(stage));
     if (losesOrder || (time().compareTo(enough) < 0 && !isVeryLarge())) {
       replan(Optional.empty());
     }

@@ -185,7 +185,7 @@ final class ReadyFragmentFinder {
 
   static boolean returnsItsSortKeys(PhysicalPlan subtree) {
     return subtree.delivered().order().stream()
-            .allMatch(key -> subtree.columns().contains(key.column()));
+        .allMatch(key -> subtree.columns().contains(key.column()));
   }
 
   /**

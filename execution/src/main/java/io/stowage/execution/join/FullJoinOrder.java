@@ -1,17 +1,17 @@
 package io.stowage.execution.join;
 
-import io.stowage.model.expr.Column;
 import io.stowage.columns.compare.RowComparator;
-import io.stowage.columns.vector.Batch;
-import java.util.List;
 import io.stowage.columns.compare.RowOrder;
-import io.stowage.model.plan.MergeJoin;
+import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.ColumnPositions;
-import java.util.ArrayList;
-import io.stowage.model.plan.JoinSide;
-import java.util.stream.Stream;
-import java.util.function.IntPredicate;
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.MergeJoin;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps the rows of a FULL merge join in the order of their keys. The join finds the rows of its
@@ -28,7 +28,9 @@ final class FullJoinOrder {
     Join given = plan.join();
     List<Column> columns =
         Stream.of(given.output(), given.keysOn(JoinSide.LEFT), given.keysOn(JoinSide.RIGHT))
-            .flatMap(List::stream).distinct().toList();
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
     order = new RowOrder(plan.directions());
     join = new Join(given.kind(), given.keys(), given.residual(), columns);
     leftKeys = ColumnPositions.positions(given.keysOn(JoinSide.LEFT), columns);
@@ -50,7 +52,9 @@ final class FullJoinOrder {
     Batch keys = rows.project(leftKeys);
     RowComparator toBuild = order.between(keys, build.runs().keys);
     int[] starts = build.runs().starts;
-    int passed = firstNotBefore(build.from(), build.to(), run -> toBuild.compare(rows.rows() - 1, starts[run]) > 0);
+    int passed =
+        firstNotBefore(
+            build.from(), build.to(), run -> toBuild.compare(rows.rows() - 1, starts[run]) > 0);
     List<Batch> unmatched = new ArrayList<>();
     for (Batch next; (next = producer.nextOfBuildBefore(starts[passed])) != null; ) {
       unmatched.add(next);

@@ -69,7 +69,8 @@ final class MergeJoinKeyMatcher {
 
   private void skip(MergeJoinKeyRuns probe, Batch key, boolean includesKey) {
     RowComparator comparator = order.between(probe.keys, key);
-    while (probeRun < probe.count && comparator.compare(probe.starts[probeRun], 0) < (includesKey ? 1 : 0)) {
+    while (probeRun < probe.count
+        && comparator.compare(probe.starts[probeRun], 0) < (includesKey ? 1 : 0)) {
       probeRun++;
     }
   }

@@ -34,23 +34,32 @@ public final class MergeJoinOperator implements BatchOperator {
   private final JoinOutputProducer producer;
   private final MergeJoinKeyMatcher match;
   private final List<Column> columns;
- private final @Nullable FullJoinOrder fullOrder;
- private final EqualKeyRuns probeRuns = new EqualKeyRuns();
+  private final @Nullable FullJoinOrder fullOrder;
+  private final EqualKeyRuns probeRuns = new EqualKeyRuns();
   private @Nullable MergeJoinKeyRuns probe;
   private MergeJoinBuildReader.@Nullable InMemory keyGroups;
   private @Nullable BiConsumer<Batch, JoinMatchCandidates> finder;
   private @Nullable BatchOperator hotKey;
+
   /** The hot key, while the probe rows before it are still to be returned. */
   private @Nullable Batch beforeHotKey;
 
   private boolean buildEnded;
 
-  public MergeJoinOperator(TaskContext context, MergeJoin plan, BatchOperator left, BatchOperator right) {
+  public MergeJoinOperator(
+      TaskContext context, MergeJoin plan, BatchOperator left, BatchOperator right) {
     this(context, plan, left, right, false);
   }
 
-  /** With {@code keepsOrder}, a FULL join that hashes no key returns its rows in the keys' order. */
-  public MergeJoinOperator(TaskContext context, MergeJoin plan, BatchOperator left, BatchOperator right, boolean keepsOrder) {
+  /**
+   * With {@code keepsOrder}, a FULL join that hashes no key returns its rows in the keys' order.
+   */
+  public MergeJoinOperator(
+      TaskContext context,
+      MergeJoin plan,
+      BatchOperator left,
+      BatchOperator right,
+      boolean keepsOrder) {
     this.fullOrder = keepsOrder && !plan.orderOfEither().isEmpty() ? new FullJoinOrder(plan) : null;
     this.columns = plan.join().output();
     Join join = fullOrder == null ? plan.join() : fullOrder.join();
@@ -92,7 +101,9 @@ public final class MergeJoinOperator implements BatchOperator {
     while (true) {
       Batch rows = hotKey != null ? nextOfHotKey(hotKey) : producer.next();
       if (rows != null) {
-        return fullOrder == null || keyGroups == null ? rows : fullOrder.interleave(rows, keyGroups, producer);
+        return fullOrder == null || keyGroups == null
+            ? rows
+            : fullOrder.interleave(rows, keyGroups, producer);
       }
       hotKey = null;
       if (buildEnded) {
@@ -181,7 +192,8 @@ public final class MergeJoinOperator implements BatchOperator {
       }
       case MergeJoinBuildReader.Spilled(Batch key, BatchOperator rows) -> {
         List<BatchOperator> inputs = roles.build().pair(rows, new ProbeRowsUpToKey(key));
-        HashJoin plan = new HashJoin(roles.join(), roles.build()); beforeHotKey = fullOrder == null ? null : key;
+        HashJoin plan = new HashJoin(roles.join(), roles.build());
+        beforeHotKey = fullOrder == null ? null : key;
         hotKey =
             new HashJoinOperator(
                 context,

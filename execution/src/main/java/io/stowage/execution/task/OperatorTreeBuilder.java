@@ -142,7 +142,8 @@ final class OperatorTreeBuilder {
           new FilterOperator(filter, build(JoinFilterFusion.inputOf(filter, node.input())));
       case Project project -> ProjectOperator.of(project, input(node));
       case Unnest unnest -> new UnnestOperator(unnest, input(node));
-      case Expand expand -> new ExpandOperator(expand, coalesced(node.input()));
+      case Expand expand ->
+          new ExpandOperator(expand, coalesced(node.input()), !node.order().isEmpty());
       case HashJoin join -> hashJoin(node, join);
       case MergeJoin join -> mergeJoin(node, join);
       case HashAggregate plan -> new HashAggregateOperator(context, plan, input(node));
@@ -233,7 +234,8 @@ final class OperatorTreeBuilder {
             follower,
             () -> filterBuilder.buildFiltersFromSorted(merge.directions().getFirst(), sparse));
     List<BatchOperator> inputs = first.pair(filterBuilder, new CoalesceBatchesOperator(second));
-    return new MergeJoinOperator(context, merge, inputs.getFirst(), inputs.getLast(), !node.order().isEmpty());
+    return new MergeJoinOperator(
+        context, merge, inputs.getFirst(), inputs.getLast(), !node.order().isEmpty());
   }
 
   private BatchOperator hashJoin(NumberedPlanNode node, HashJoin join) {

@@ -8,6 +8,7 @@ import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestTaskContext;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
@@ -17,7 +18,9 @@ import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -96,6 +99,52 @@ class JoinOperatorsTest {
           TestOperatorStreams.rows(join),
           kind == JoinKind.RIGHT ? JoinSide.RIGHT : JoinSide.LEFT,
           kind != JoinKind.FULL);
+    }
+  }
+
+  @Property(tries = 400)
+  void aFullMergeJoinKeepsTheOrderOfEitherSide(@ForAll long seed) {
+    RandomVectors samples = new RandomVectors(seed);
+    RandomJoinCase drawn = RandomJoinCase.draw(samples, 1);
+    List<Join.Key> keys =
+        drawn.join().keys().stream()
+            .map(
+                key ->
+                    new Join.Key(
+                        key.left(),
+                        key.right(),
+                        key.nullSafe(),
+                        Optional.of(
+                            new Column(1000 + key.left().id(), "either", key.left().type()))))
+            .toList();
+    List<Column> all = drawn.columns().stream().flatMap(List::stream).toList();
+    List<SortDirection> directions = samples.directions(keys.size());
+    RandomJoinCase job =
+        new RandomJoinCase(
+                new Join(JoinKind.FULL, keys, drawn.join().residual(), all),
+                drawn.columns(),
+                drawn.rows())
+            .sorted(directions);
+    Comparator<List<Value>> order = (_, _) -> 0;
+    for (int i = 0; i < keys.size(); i++) {
+      int left = all.indexOf(keys.get(i).left());
+      int right = all.indexOf(keys.get(i).right());
+      order =
+          order.thenComparing(
+              row -> row.get(row.get(left) instanceof Value.Null ? right : left),
+              directions.get(i)::compare);
+    }
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
+      List<List<Value>> rows =
+          TestOperatorStreams.rows(
+              new MergeJoinOperator(
+                  scratch.context(),
+                  new MergeJoin(job.join(), directions),
+                  job.source(samples, JoinSide.LEFT),
+                  job.source(samples, JoinSide.RIGHT),
+                  true));
+      check(job, rows, JoinSide.LEFT, false);
+      assertThat(rows).isSortedAccordingTo(order);
     }
   }
 

@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Repeats each row once per variant, in no particular order. Grouping sets are implemented with it.
+ * Repeats each row once per variant. It keeps the order of its input if that is claimed. Grouping
+ * sets are implemented with it.
  *
  * @param kept input columns that every variant passes on
  * @param varied new columns

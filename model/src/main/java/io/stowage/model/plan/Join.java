@@ -1,9 +1,9 @@
 package io.stowage.model.plan;
 
-import java.util.Optional;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Matches pairs of rows that agree in all {@code keys} and for which {@code residual} is true.
@@ -21,8 +21,9 @@ public record Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> ou
    * An equality between two columns of one key type.
    *
    * @param nullSafe whether NULL matches NULL
-   * @param either in a FULL join, a name for {@code coalesce(left, right)}. The join does not return
-   *     it, but its rows may be partitioned and sorted by it, as by a column that was dropped.
+   * @param either in a FULL join, a name for {@code coalesce(left, right)}. The join does not
+   *     return it, but its rows may be partitioned and sorted by it, as by a column that was
+   *     dropped.
    */
   public record Key(Column left, Column right, boolean nullSafe, Optional<Column> either) {
     public Key(Column left, Column right, boolean nullSafe) {

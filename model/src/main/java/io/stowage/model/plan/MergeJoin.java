@@ -9,7 +9,8 @@ import java.util.stream.IntStream;
 /**
  * Joins inputs that are both sorted by the first keys of the join, one key for each of {@code
  * directions}; any further keys are hashed, a batch or so at a time. Its rows come in the order of
- * the left input, or for a RIGHT join the right. A FULL join's can come in the order of {@link Join.Key#either}, if it hashes no key.
+ * the left input, or for a RIGHT join the right. A FULL join's can come in the order of {@link
+ * Join.Key#either}, if it hashes no key.
  */
 public record MergeJoin(Join join, List<SortDirection> directions) implements PhysicalJoin {
   public MergeJoin {

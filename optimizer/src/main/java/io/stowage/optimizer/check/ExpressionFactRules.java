@@ -3,13 +3,13 @@ package io.stowage.optimizer.check;
 import static io.stowage.model.expr.ScalarFunction.CAST;
 import static io.stowage.model.expr.ScalarFunction.IN;
 
-import java.util.ArrayList;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -35,8 +35,10 @@ final class ExpressionFactRules {
   private static boolean collectAlternatives(Expr value, List<Column> columns) {
     return switch (withoutKeyCasts(value)) {
       case Column column -> columns.add(column);
-      case FunctionCall call -> call.function() == ScalarFunction.COALESCE
-          && call.arguments().stream().allMatch(argument -> collectAlternatives(argument, columns));
+      case FunctionCall call ->
+          call.function() == ScalarFunction.COALESCE
+              && call.arguments().stream()
+                  .allMatch(argument -> collectAlternatives(argument, columns));
       case Literal _ -> false;
     };
   }

@@ -8,7 +8,6 @@ import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.Unnest;
-import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
@@ -74,10 +73,7 @@ final class FilterAndProjectVerifier {
       }
     }
     return new VerifiedOperatorProperties(
-        expand.columns(List.of()),
-        input.blanked(),
-        facts,
-        DeliveredProperties.unordered(input.distribution()));
+        expand.columns(List.of()), input.blanked(), facts, input.delivered());
   }
 
   /** Each row is paired with the positions of its elements, and the pairs keep the rows' order. */

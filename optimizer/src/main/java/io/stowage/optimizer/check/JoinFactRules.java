@@ -58,7 +58,8 @@ final class JoinFactRules {
     }
     for (Join.Key key : join.keys()) {
       if (join.kind() != JoinKind.FULL) {
-        facts.addHalves(key.left(), key.right(), join.kind() == JoinKind.LEFT ? key.left() : key.right());
+        facts.addHalves(
+            key.left(), key.right(), join.kind() == JoinKind.LEFT ? key.left() : key.right());
       } else if (key.either().isPresent()) {
         facts.define(List.of(key.either().get()));
         facts.addHalves(key.left(), key.right(), key.either().get());

@@ -1,6 +1,5 @@
 package io.stowage.optimizer.check;
 
-import java.util.ArrayList;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.SortKey;
@@ -9,6 +8,7 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.property.Distribution;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -45,7 +45,8 @@ final class JoinPlanVerifier {
         switch (join.kind()) {
           case INNER, LEFT, SEMI, ANTI -> left.order();
           case RIGHT -> right.order();
-          case FULL -> merge.directions().size() == join.keys().size() ? merge.orderOfEither() : List.of();
+          case FULL ->
+              merge.directions().size() == join.keys().size() ? merge.orderOfEither() : List.of();
         };
     return output(order, claim);
   }
@@ -71,7 +72,9 @@ final class JoinPlanVerifier {
           "matching rows may be in different tasks: its inputs are %s and %s"
               .formatted(left, right));
     }
-    return Stream.concat(Stream.of(JoinSide.values()).map(side -> distributionBy(side, claim)), Stream.of(distributionByEither(claim, facts)))
+    return Stream.concat(
+            Stream.of(JoinSide.values()).map(side -> distributionBy(side, claim)),
+            Stream.of(distributionByEither(claim, facts)))
         .map(distribution -> output.delivering(distribution, order))
         .filter(candidate -> candidate.isSpreadAs(claim))
         .findFirst()
@@ -89,7 +92,8 @@ final class JoinPlanVerifier {
           key.left().type().keyType().equals(key.right().type().keyType()),
           "a key compares values that hash differently");
       PlanRejection.require(
-          key.either().stream().allMatch(either -> either.type().keyType().equals(key.left().type().keyType())),
+          key.either().stream()
+              .allMatch(either -> either.type().keyType().equals(key.left().type().keyType())),
           "the value of either side does not hash as its keys do");
     }
     List<Column> both = Stream.concat(left.columns().stream(), right.columns().stream()).toList();
@@ -132,11 +136,13 @@ final class JoinPlanVerifier {
       List<ColumnOrLiteral> own = new ArrayList<>();
       for (ColumnOrLiteral claimed : routed.keys()) {
         join.keys().stream()
-            .filter(key -> key.either().filter(either -> facts.areEqual(either, claimed)).isPresent())
+            .filter(
+                key -> key.either().filter(either -> facts.areEqual(either, claimed)).isPresent())
             .findFirst()
             .ifPresent(key -> own.add(key.on(side)));
       }
-      if (!side.of(inputs).isSpreadAs(new Distribution.Partitioned(routed.scheme(), own, routed.nullsTogether()))) {
+      if (!side.of(inputs)
+          .isSpreadAs(new Distribution.Partitioned(routed.scheme(), own, routed.nullsTogether()))) {
         return Distribution.SCATTERED;
       }
     }

@@ -128,12 +128,17 @@ final class VerifiedFacts {
     addFunction(List.of(a, b), whole, true);
   }
 
-  /** A column that each of these equals unless it is NULL, and that is NULL only if they all are. */
+  /**
+   * A column that each of these equals unless it is NULL, and that is NULL only if they all are.
+   */
   Optional<ColumnOrLiteral> wholeOf(List<Column> columns) {
     BitSet nullWithAll = spread(variables.of(columns), true);
     columns.forEach(column -> nullWithAll.and(spread(just(variables.of(column)), false)));
-    return nullWithAll.stream().mapToObj(variables::operand).flatMap(Optional::stream)
-        .filter(Column.class::isInstance).findFirst();
+    return nullWithAll.stream()
+        .mapToObj(variables::operand)
+        .flatMap(Optional::stream)
+        .filter(Column.class::isInstance)
+        .findFirst();
   }
 
   /** These variables, their equals, and the wholes of which they are both halves or else one. */
@@ -235,7 +240,8 @@ final class VerifiedFacts {
    */
   VerifiedFacts padded(int padding) {
     VerifiedFacts padded = new VerifiedFacts(variables, identity);
-    padded.defined.or(defined); padded.halves.addAll(halves);
+    padded.defined.or(defined);
+    padded.halves.addAll(halves);
     BitSet distinguishing = (BitSet) notNull.clone();
     for (BitSet members : classes) {
       BitSet columns = (BitSet) members.clone();
@@ -332,7 +338,11 @@ final class VerifiedFacts {
     }
     classes.forEach(members -> renumbered.classes.add(each.apply(members)));
     for (Halves pair : halves) {
-      renumbered.halves.add(new Halves(numbering.applyAsInt(pair.a()), numbering.applyAsInt(pair.b()), numbering.applyAsInt(pair.whole())));
+      renumbered.halves.add(
+          new Halves(
+              numbering.applyAsInt(pair.a()),
+              numbering.applyAsInt(pair.b()),
+              numbering.applyAsInt(pair.whole())));
     }
     renumbered.notNull.or(each.apply(notNull));
     renumbered.defined.or(each.apply(defined));
@@ -341,7 +351,8 @@ final class VerifiedFacts {
 
   private void addAll(VerifiedFacts other) {
     PlanRejection.require(!defined.intersects(other.defined), "both inputs define the same column");
-    dependencies.addAll(other.dependencies); halves.addAll(other.halves);
+    dependencies.addAll(other.dependencies);
+    halves.addAll(other.halves);
     if (classes.isEmpty()) {
       classes.addAll(other.classes);
     } else {

@@ -1,6 +1,5 @@
 package io.stowage.optimizer.fact;
 
-import java.util.Optional;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -18,6 +17,7 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -147,9 +147,17 @@ public final class LogicalFactDerivation {
     List<LogicalFacts> inputs = List.of(left, right);
     return switch (join.kind()) {
       case INNER -> inner(join, left, right);
-      case LEFT -> outer(join, JoinSide.LEFT, inputs).withKeyPairs(join.keys(), key -> Optional.of(key.left()));
-      case RIGHT -> outer(join, JoinSide.RIGHT, inputs).withKeyPairs(join.keys(), key -> Optional.of(key.right()));
-      case FULL -> left.padded().pairedWith(right.padded()).withColumns(join.eitherKeys()).withKeyPairs(join.keys(), Join.Key::either);
+      case LEFT ->
+          outer(join, JoinSide.LEFT, inputs)
+              .withKeyPairs(join.keys(), key -> Optional.of(key.left()));
+      case RIGHT ->
+          outer(join, JoinSide.RIGHT, inputs)
+              .withKeyPairs(join.keys(), key -> Optional.of(key.right()));
+      case FULL ->
+          left.padded()
+              .pairedWith(right.padded())
+              .withColumns(join.eitherKeys())
+              .withKeyPairs(join.keys(), Join.Key::either);
       case SEMI -> matched(join, JoinSide.LEFT, left);
       case ANTI -> left;
     };

@@ -1,11 +1,10 @@
 package io.stowage.optimizer.fact;
 
-import java.util.function.Function;
-import io.stowage.model.plan.Join;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.plan.Join;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -57,12 +57,14 @@ public final class LogicalFacts {
       List<ColumnEquivalenceClass> equivalences,
       List<Dependency> dependencies,
       Optional<ColumnSet> key,
-      ColumnSet notNull, List<KeyPair> keyPairs) {
+      ColumnSet notNull,
+      List<KeyPair> keyPairs) {
     this.scope = scope;
     this.equivalences = equivalences;
     this.dependencies = dependencies;
     this.key = key;
-    this.notNull = notNull; this.keyPairs = keyPairs;
+    this.notNull = notNull;
+    this.keyPairs = keyPairs;
   }
 
   /** Nothing is known about these columns. */
@@ -97,7 +99,7 @@ public final class LogicalFacts {
           known = known.with(dependency.to());
         }
       }
-    for (KeyPair pair : keyPairs) {
+      for (KeyPair pair : keyPairs) {
         if (known.contains(pair.a()) && known.contains(pair.b())) {
           known = known.with(pair.either());
         }
@@ -224,14 +226,17 @@ public final class LogicalFacts {
                     ColumnEquivalenceClass.of(first.get(i))
                         .with(ColumnEquivalenceClass.of(second.get(i))))
             .toList();
-    return new LogicalFacts(scope, merge(equivalences, pairs), dependencies, key, notNull, keyPairs);
+    return new LogicalFacts(
+        scope, merge(equivalences, pairs), dependencies, key, notNull, keyPairs);
   }
 
   /** Adds the pairs of an outer join's keys, each with the column that has the value of either. */
   LogicalFacts withKeyPairs(List<Join.Key> keys, Function<Join.Key, Optional<Column>> either) {
     List<KeyPair> pairs = new ArrayList<>(keyPairs);
     for (Join.Key pair : keys) {
-      either.apply(pair).ifPresent(value -> pairs.add(new KeyPair(pair.left(), pair.right(), value)));
+      either
+          .apply(pair)
+          .ifPresent(value -> pairs.add(new KeyPair(pair.left(), pair.right(), value)));
     }
     return new LogicalFacts(scope, equivalences, dependencies, key, notNull, pairs);
   }
@@ -248,7 +253,12 @@ public final class LogicalFacts {
 
   LogicalFacts withDependency(ColumnSet from, ColumnSet to) {
     return new LogicalFacts(
-        scope, equivalences, concat(dependencies, List.of(new Dependency(from, to))), key, notNull, keyPairs);
+        scope,
+        equivalences,
+        concat(dependencies, List.of(new Dependency(from, to))),
+        key,
+        notNull,
+        keyPairs);
   }
 
   LogicalFacts withKey(Collection<Column> columns) {
@@ -262,7 +272,12 @@ public final class LogicalFacts {
   LogicalFacts groupedBy(List<Column> keys) {
     ColumnSet grouping = ColumnSet.of(keys);
     return new LogicalFacts(
-        closure(grouping), equivalences, dependenciesWithKey(), Optional.of(grouping), notNull, keyPairs);
+        closure(grouping),
+        equivalences,
+        dependenciesWithKey(),
+        Optional.of(grouping),
+        notNull,
+        keyPairs);
   }
 
   /** The facts about pairs of one of these rows and one of the other's. */
@@ -273,7 +288,8 @@ public final class LogicalFacts {
         merge(equivalences, other.equivalences),
         concat(dependenciesWithKey(), other.dependenciesWithKey()),
         key.flatMap(mine -> other.key.map(mine::with)),
-        notNull.with(other.notNull), concat(keyPairs, other.keyPairs));
+        notNull.with(other.notNull),
+        concat(keyPairs, other.keyPairs));
   }
 
   /**
@@ -286,7 +302,12 @@ public final class LogicalFacts {
     Optional<ColumnSet> pairKey =
         atMostOneMatch ? key : key.flatMap(mine -> other.key.map(mine::with));
     return new LogicalFacts(
-        pairs.scope, pairs.equivalences, pairs.dependencies, pairKey, pairs.notNull, pairs.keyPairs);
+        pairs.scope,
+        pairs.equivalences,
+        pairs.dependencies,
+        pairKey,
+        pairs.notNull,
+        pairs.keyPairs);
   }
 
   /**
@@ -298,7 +319,8 @@ public final class LogicalFacts {
         equivalences.stream().map(ColumnEquivalenceClass::withoutConstant).toList();
     List<Dependency> surviving =
         dependenciesWithKey().stream().filter(d -> d.from().intersects(notNull)).toList();
-    return new LogicalFacts(scope, equalities, surviving, Optional.empty(), ColumnSet.EMPTY, keyPairs);
+    return new LogicalFacts(
+        scope, equalities, surviving, Optional.empty(), ColumnSet.EMPTY, keyPairs);
   }
 
   private List<Dependency> dependenciesWithKey() {

@@ -1,15 +1,14 @@
 package io.stowage.optimizer.memo;
 
-import java.util.ArrayList;
-import io.stowage.model.plan.JoinKind;
-import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
@@ -31,6 +30,7 @@ import io.stowage.optimizer.fact.LogicalFactDerivation;
 import io.stowage.optimizer.fact.LogicalFacts;
 import io.stowage.optimizer.property.OfferedProperties;
 import io.stowage.optimizer.property.PropertyMatcher;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -103,7 +103,9 @@ public final class Memo {
   /** The group of a plan whose joins stay as they are. */
   public MemoGroup addAsWritten(LogicalPlan plan) {
     return group(
-        new MemoExpression(withEitherKeys(plan.operator()), plan.inputs().stream().map(this::addAsWritten).toList()));
+        new MemoExpression(
+            withEitherKeys(plan.operator()),
+            plan.inputs().stream().map(this::addAsWritten).toList()));
   }
 
   /** The group of a plan whose inner joins may be reordered. */
@@ -147,7 +149,9 @@ public final class Memo {
       return whole;
     }
     return group(
-        new MemoExpression(withEitherKeys(plan.operator()), plan.inputs().stream().map(this::addReordering).toList()));
+        new MemoExpression(
+            withEitherKeys(plan.operator()),
+            plan.inputs().stream().map(this::addReordering).toList()));
   }
 
   /** The final aggregate that merges the states of a partial one. */
@@ -172,7 +176,9 @@ public final class Memo {
     List<Join.Key> keys = new ArrayList<>();
     for (Join.Key key : join.keys()) {
       Column either =
-          key.either().orElseGet(() -> newColumn("either_" + key.left().name(), key.left().type().keyType()));
+          key.either()
+              .orElseGet(
+                  () -> newColumn("either_" + key.left().name(), key.left().type().keyType()));
       keys.add(new Join.Key(key.left(), key.right(), key.nullSafe(), Optional.of(either)));
     }
     return new Join(join.kind(), keys, join.residual(), join.output());

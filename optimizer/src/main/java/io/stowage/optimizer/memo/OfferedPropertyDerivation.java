@@ -68,7 +68,11 @@ public final class OfferedPropertyDerivation {
       OfferedProperties offers = side.of(inputs).offers();
       offers = offers.plus(carriedAcross(join, side, inputs));
       if (join.kind() == JoinKind.FULL) {
-        offers = side.of(inputs).offers().renamed(partners(join, side, side.of(inputs), Join.Key::either)).plus(offers);
+        offers =
+            side.of(inputs)
+                .offers()
+                .renamed(partners(join, side, side.of(inputs), Join.Key::either))
+                .plus(offers);
       }
       routings.addAll(offers.routings());
       orders.addAll(offers.orders());
@@ -77,9 +81,13 @@ public final class OfferedPropertyDerivation {
       OfferedPartitioning fresh = repartitioned(join, left, right, costs);
       routings.add(fresh);
       OfferedProperties moved = new OfferedProperties(List.of(fresh), List.of(), false, false);
-      routings.addAll(moved.renamed(partners(join, JoinSide.LEFT, left, key -> Optional.of(key.right()))).routings());
+      routings.addAll(
+          moved
+              .renamed(partners(join, JoinSide.LEFT, left, key -> Optional.of(key.right())))
+              .routings());
       if (join.kind() == JoinKind.FULL) {
-        routings.addAll(moved.renamed(partners(join, JoinSide.LEFT, left, Join.Key::either)).routings());
+        routings.addAll(
+            moved.renamed(partners(join, JoinSide.LEFT, left, Join.Key::either)).routings());
       }
     }
     boolean replicated = left.offers().replicated() && right.offers().replicated();
@@ -95,7 +103,9 @@ public final class OfferedPropertyDerivation {
     MemoGroup input = side.of(inputs);
     return join.kind() == JoinKind.INNER
         ? OfferedProperties.NONE
-        : input.offers().renamed(partners(join, side, input, key -> Optional.of(key.on(side.other()))));
+        : input
+            .offers()
+            .renamed(partners(join, side, input, key -> Optional.of(key.on(side.other()))));
   }
 
   /** For each column that is one side's key, another column of that key. */
@@ -103,10 +113,15 @@ public final class OfferedPropertyDerivation {
       Join join, JoinSide side, MemoGroup input, Function<Join.Key, Optional<Column>> other) {
     Map<Column, Optional<Column>> found = new HashMap<>();
     return column ->
-        found.computeIfAbsent(column, _ -> {
-          ColumnSet equivalents = input.facts().equivalents(column);
-          return join.keys().stream().filter(key -> equivalents.contains(key.on(side))).findFirst().flatMap(other);
-        });
+        found.computeIfAbsent(
+            column,
+            _ -> {
+              ColumnSet equivalents = input.facts().equivalents(column);
+              return join.keys().stream()
+                  .filter(key -> equivalents.contains(key.on(side)))
+                  .findFirst()
+                  .flatMap(other);
+            });
   }
 
   static OfferedProperties aggregate(
@@ -160,11 +175,9 @@ public final class OfferedPropertyDerivation {
   }
 
   static OfferedProperties expand(Expand expand, MemoGroup input) {
-    OfferedProperties kept =
-        input
-            .offers()
-            .renamed(column -> input.facts().equivalent(column, ColumnSet.of(expand.kept())));
-    return new OfferedProperties(kept.routings(), List.of(), kept.single(), kept.replicated());
+    return input
+        .offers()
+        .renamed(column -> input.facts().equivalent(column, ColumnSet.of(expand.kept())));
   }
 
   private static OfferedPartitioning fresh(List<Column> keys, double bytes, CostModel costs) {

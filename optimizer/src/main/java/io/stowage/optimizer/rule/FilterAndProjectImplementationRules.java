@@ -1,5 +1,6 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.optimizer.cost.OperatorCosts;
@@ -35,11 +36,9 @@ final class FilterAndProjectImplementationRules {
         .toList();
   }
 
-  /**
-   * An expansion keeps no order, and keeps a partitioning only if every variant passes on its keys.
-   */
+  /** An expansion keeps an order or a partitioning only if every variant passes on its keys. */
   static List<PlanAlternative> expand(OptimizationGoal goal, Expand expand, MemoGroup input) {
-    if (!goal.order().isEmpty()
+    if (!goal.order().stream().map(SortKey::column).allMatch(expand.kept()::contains)
         || (goal.distribution() instanceof RequiredDistribution.Routed routed
             && !ColumnSet.of(expand.kept()).containsAll(ColumnSet.of(routed.keys())))) {
       return List.of();
@@ -51,7 +50,10 @@ final class FilterAndProjectImplementationRules {
         new OperatorAlternative(
             expand,
             List.of(OptimizationGoal.inPlace(input, goal.required())),
-            OperatorCosts.compute(rows),
+            OperatorCosts.compute(rows)
+                + (goal.order().isEmpty()
+                    ? 0
+                    : OperatorCosts.stream(rows) * expand.varied().size()),
             rows,
             goal.required(),
             sources));

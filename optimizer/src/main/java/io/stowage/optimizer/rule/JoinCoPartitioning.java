@@ -127,8 +127,12 @@ record JoinCoPartitioning(
     boolean nullsTogether = routed.nullsTogether() || links.stream().anyMatch(Join.Key::nullSafe);
     List<RequiredDistribution> asked =
         Stream.of(JoinSide.values())
-            .<RequiredDistribution>map(side -> new RequiredDistribution.Routed(
-                routed.scheme(), links.stream().<ColumnOrLiteral>map(link -> link.on(side)).toList(), nullsTogether))
+            .<RequiredDistribution>map(
+                side ->
+                    new RequiredDistribution.Routed(
+                        routed.scheme(),
+                        links.stream().<ColumnOrLiteral>map(link -> link.on(side)).toList(),
+                        nullsTogether))
             .toList();
     return Optional.of(new JoinCoPartitioning(asked, routed, List.of(0, 1)));
   }

@@ -69,7 +69,9 @@ final class MergeJoinRule {
     Set<Join.Key> keys = new LinkedHashSet<>();
     List<SortDirection> directions = new ArrayList<>();
     for (SortKey step : order) {
-      Optional<Join.Key> key = JoinCoPartitioning.keyFor(step.column(), side, join, facts).or(() -> JoinCoPartitioning.eitherKeyFor(step.column(), join, facts));
+      Optional<Join.Key> key =
+          JoinCoPartitioning.keyFor(step.column(), side, join, facts)
+              .or(() -> JoinCoPartitioning.eitherKeyFor(step.column(), join, facts));
       if (key.isEmpty() || !keys.add(key.get())) {
         break;
       }
@@ -107,7 +109,8 @@ final class MergeJoinRule {
   }
 
   private boolean isEnough(MergeJoin merge, JoinSide leader) {
-    List<SortKey> kept = join.kind() == JoinKind.FULL ? merge.orderOfEither() : merge.orderOf(leader);
+    List<SortKey> kept =
+        join.kind() == JoinKind.FULL ? merge.orderOfEither() : merge.orderOf(leader);
     return goal.group().matcher().implies(kept, goal.order());
   }
 

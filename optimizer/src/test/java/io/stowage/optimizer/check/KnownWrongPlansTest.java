@@ -18,13 +18,17 @@ import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -182,6 +186,44 @@ class KnownWrongPlansTest {
     p.rejects("Project", CLAIM, p.compute(p.column("c"), either, "hash(c)/4 nulls-anywhere", full));
   }
 
+  @Test // Presto 12577
+  void aFullJoinIsLaidOutOnlyByItsOwnPairOfKeys() {
+    String layout = "hash(e)/4 sorted(e)";
+    PhysicalPlan full =
+        p.node(mergedAsE("ak", "bk", byK("a"), byK("b")), layout, byK("a"), byK("b"));
+    Function<String, PhysicalPlan> coalescing =
+        names ->
+            p.compute(
+                p.column("c"),
+                new FunctionCall(COALESCE, List.copyOf(p.columns(names)), DataType.BIGINT),
+                "hash(c)/4 sorted(c)",
+                full);
+    p.accepts(coalescing.apply("bk, ak"));
+    p.rejects("Project", CLAIM, coalescing.apply("ak, bj"));
+    p.rejects("Project", CLAIM, coalescing.apply("ak, ak"));
+    p.rejects("Project", CLAIM, coalescing.apply("ak, bk, bj"));
+
+    PhysicalPlan padded =
+        p.join(JoinKind.LEFT, "ak = bk", "hash(bk)/4 nulls-anywhere", byK("a"), byK("b"));
+    Join join = mergedAsE("bk", "dk", padded, byK("d")).join();
+    p.accepts(
+        p.node(new HashJoin(join, JoinSide.RIGHT), "hash(e)/4 nulls-anywhere", padded, byK("d")));
+    p.rejects(
+        "HashJoin",
+        CLAIM,
+        p.node(new HashJoin(join, JoinSide.RIGHT), "hash(e)/4", padded, byK("d")));
+  }
+
+  private MergeJoin mergedAsE(
+      String leftKey, String rightKey, PhysicalPlan left, PhysicalPlan right) {
+    Join join = p.on(JoinKind.FULL, leftKey + " = " + rightKey, left, right);
+    Join.Key key =
+        new Join.Key(p.column(leftKey), p.column(rightKey), false, Optional.of(p.column("e")));
+    return new MergeJoin(
+        new Join(join.kind(), List.of(key), join.residual(), join.output()),
+        List.of(SortDirection.ASC));
+  }
+
   @Test // Trino e1b23f1da3c and d95e3496631, DataFusion 19853
   void groupingSetsKeepOnlyTheirCommonColumnsTogether() {
     Function<String, List<List<ColumnOrLiteral>>> withAndWithout =
@@ -189,7 +231,8 @@ class KnownWrongPlansTest {
     Expand common = new Expand(p.columns("ak"), p.columns("x"), withAndWithout.apply("aj"));
     Expand omitted = new Expand(p.columns("aj"), p.columns("x"), withAndWithout.apply("ak"));
     p.accepts(p.group("ak, x", "scattered", p.node(common, "hash(ak)/4", byK("a"))));
-    p.rejects("Expand", CLAIM, p.node(common, "hash(ak)/4 sorted(ak)", byK("a")));
+    p.rejects("Expand", CLAIM, p.node(common, "hash(ak)/4 sorted(ak, x)", byK("a")));
+    p.rejects("Expand", CLAIM, p.node(omitted, "scattered sorted(x)", byK("a")));
     p.rejects("Expand", CLAIM, p.node(omitted, "hash(x)/4", byK("a")));
     p.rejects(
         "HashAggregate",

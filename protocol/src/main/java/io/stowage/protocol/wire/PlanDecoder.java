@@ -4,7 +4,6 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
-import java.util.Optional;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -36,6 +35,7 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import java.util.List;
+import java.util.Optional;
 
 /** Physical plans, from messages. */
 final class PlanDecoder {
@@ -157,7 +157,12 @@ final class PlanDecoder {
             message.getKeysList(),
             key ->
                 new Join.Key(
-                    terms.column(key.getLeft()), terms.column(key.getRight()), key.getNullSafe(), key.hasEither() ? Optional.of(terms.column(key.getEither())) : Optional.empty())),
+                    terms.column(key.getLeft()),
+                    terms.column(key.getRight()),
+                    key.getNullSafe(),
+                    key.hasEither()
+                        ? Optional.of(terms.column(key.getEither()))
+                        : Optional.empty())),
         terms.expr(message.getResidual()),
         terms.columns(message.getOutputList()));
   }

@@ -183,11 +183,13 @@ final class PlanEncoder {
             .setResidual(terms.expr(join.residual()))
             .addAllOutput(terms.columns(join.output()));
     for (Join.Key key : join.keys()) {
-      var encoded = message
-          .addKeysBuilder()
-          .setLeft(terms.column(key.left()))
-          .setRight(terms.column(key.right()))
-          .setNullSafe(key.nullSafe()); key.either().map(terms::column).ifPresent(encoded::setEither);
+      var encoded =
+          message
+              .addKeysBuilder()
+              .setLeft(terms.column(key.left()))
+              .setRight(terms.column(key.right()))
+              .setNullSafe(key.nullSafe());
+      key.either().map(terms::column).ifPresent(encoded::setEither);
     }
     return message;
   }

@@ -21,6 +21,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.typing.BoundExpression;
@@ -38,7 +39,14 @@ public final class AnalyzedQuery {
   private final BoundQuery query;
   private final LogicalPlanBuilder plan;
 
+  private final boolean hasDistinctOn;
+
   private AnalyzedQuery(StatementBindingContext context, BoundQuery query) {
+    this(context, query, false);
+  }
+
+  private AnalyzedQuery(StatementBindingContext context, BoundQuery query, boolean hasDistinctOn) {
+    this.hasDistinctOn = hasDistinctOn;
     this.context = context;
     this.query = query;
     this.plan =
@@ -54,7 +62,20 @@ public final class AnalyzedQuery {
     return new AnalyzedQuery(
         context,
         context.orders.bind(
-            () -> new QueryBinder(context).bind(query, NameScope.outermost(), targets)));
+            () -> new QueryBinder(context).bind(query, NameScope.outermost(), targets)),
+        hasDistinctOn(query));
+  }
+
+  private static boolean hasDistinctOn(QueryBody body) {
+    return body instanceof QueryExpression query
+        ? (query.orderBy().isEmpty() || !(query.body() instanceof QueryExpression))
+            && hasDistinctOn(query.body())
+        : body instanceof QueryBody.Select select && !select.distinctOn().isEmpty();
+  }
+
+  /** Whether its ORDER BY is that of a DISTINCT ON, which has no other way to choose its rows. */
+  public boolean mayOrderOnlyToChoose() {
+    return hasDistinctOn;
   }
 
   /** The rows that a DELETE, UPDATE or MERGE changes, as {@link RowChangeBinder} describes them. */

@@ -107,7 +107,10 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     LogicalWrite declared =
         new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of())
             .withSubpartitioning(binder.subpartitioning(create.layout()));
-    return query.rootedIn(order.isEmpty() ? declared : ordered(declared, order));
+    return query.rootedIn(
+        order.isEmpty() || (query.mayOrderOnlyToChoose() && ifCompatible(declared, order).isEmpty())
+            ? declared
+            : ordered(declared, order));
   }
 
   private static List<Field> withRequiredKey(
@@ -159,12 +162,24 @@ record SinkOperatorBuilder(ClusterShape cluster) {
    * the declared layout.
    */
   private static LogicalWrite ordered(LogicalWrite write, List<SortKey> orderBy) {
+    return ifCompatible(write, orderBy)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.INVALID_TABLE_DEFINITION,
+                    ("ORDER BY conflicts with the layout declared for \"%s\"; drop one of them, or partition by"
+                            + " RANGE of the first sort keys")
+                        .formatted(write.table())));
+  }
+
+  private static Optional<LogicalWrite> ifCompatible(LogicalWrite write, List<SortKey> orderBy) {
     List<SortKey> order = startsWith(write.order(), orderBy) ? write.order() : orderBy;
     List<Column> columns = write.columns();
     boolean agrees = startsWith(order, write.order()) && write.subpartitioning().isEmpty();
     if (agrees && write.partitioning().isEmpty()) {
-      return new LogicalWrite(
-          write.table(), write.fields(), columns, write.partitioning(), List.of(), order);
+      return Optional.of(
+          new LogicalWrite(
+              write.table(), write.fields(), columns, write.partitioning(), List.of(), order));
     }
     List<SortField> sortedBy =
         order.stream()
@@ -173,14 +188,11 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     if (agrees
         && keepsOrder(write.partitioning().orElseThrow(), order, columns)
         && sortedBy.stream().allMatch(step -> step.field() >= 0)) {
-      return new LogicalWrite(
-          write.table(), write.fields(), columns, write.partitioning(), sortedBy, order);
+      return Optional.of(
+          new LogicalWrite(
+              write.table(), write.fields(), columns, write.partitioning(), sortedBy, order));
     }
-    throw new StowageException(
-        SqlState.INVALID_TABLE_DEFINITION,
-        ("ORDER BY conflicts with the layout declared for \"%s\"; drop one of them, or partition by"
-                + " RANGE of the first sort keys")
-            .formatted(write.table()));
+    return Optional.empty();
   }
 
   LogicalQuery insert(SqlStatement.Insert insert, Table table, AnalyzedQuery query) {

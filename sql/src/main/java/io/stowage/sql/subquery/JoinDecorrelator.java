@@ -15,6 +15,7 @@ import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.UnionAll;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.NearestRowPlanner;
@@ -50,7 +51,7 @@ final class JoinDecorrelator {
     return switch (join.kind()) {
       case INNER -> inner(left, right, condition, outer);
       case LEFT ->
-          condition.equals(Literal.TRUE) && RowCountBound.of(right) == RowCountBound.EXACTLY_ONE
+          condition.equals(Literal.TRUE) && isNeverEmpty(right)
               ? inner(left, right, condition, outer)
               : keepingLeft(JoinKind.LEFT, decorrelator.unnest(left, outer), right, condition);
       case SEMI, ANTI ->
@@ -90,6 +91,13 @@ final class JoinDecorrelator {
         joinLateral(rows, right.input(), guard);
         decorrelator.filter(rows, filter.condition());
       }
+      case UnionAll _ when guard.isEmpty() && InlineRows.isInline(right) ->
+          inline(rows).expand(right);
+      case Aggregate aggregate
+          when aggregate.keys().isEmpty()
+              && InlineRows.isInline(right.input())
+              && aggregate.calls().stream().allMatch(InlineRows::canTotal) ->
+          inline(rows).total(aggregate, right.input(), guard);
       case Aggregate aggregate when aggregate.keys().isEmpty() ->
           joinTotals(
               rows.plan(),
@@ -142,6 +150,15 @@ final class JoinDecorrelator {
         .filter(
             _ -> call.filter().isEmpty() && (greatest || call.function() == AggregateFunction.MIN))
         .map(column -> NearestRowPlanner.nearestFirst(column, greatest));
+  }
+
+  private InlineRows inline(DecorrelatedPlan rows) {
+    return new InlineRows(calls, decorrelator.rewriter(rows), rows.plan());
+  }
+
+  private static boolean isNeverEmpty(LogicalPlan plan) {
+    return RowCountBound.of(plan) == RowCountBound.EXACTLY_ONE
+        || (InlineRows.isInline(plan) && InlineRows.isNeverEmpty(plan));
   }
 
   private boolean isLateral(LogicalPlan left, LogicalPlan right) {

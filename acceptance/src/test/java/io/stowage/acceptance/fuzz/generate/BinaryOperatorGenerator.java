@@ -4,8 +4,8 @@ import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.definitions;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
-import java.util.HashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,7 +70,8 @@ record BinaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
 
   private GeneratedRelation join(
       GeneratedRelation left, GeneratedRelation right, KeyColumnPairs pairs) {
-    String kind = random.oneOf("INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "FULL");
+    String kind =
+        random.oneOf("INNER", "INNER", "INNER", "INNER", "LEFT", "LEFT", "RIGHT", "FULL", "FULL");
     String join =
         left.rows() * right.rows() <= MOST_PAIRS / 50 && random.percent(8)
             ? "CROSS JOIN " + right.from()
@@ -93,23 +94,31 @@ record BinaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
             columns,
             keyHints,
             (left.rows() + 1) * (right.rows() + 1));
-    return random.percent(kind.equals("FULL") ? 75 : 15) ? withMergedKeys(joined, all, left.from() + " " + join, pairs) : joined;
+    return random.percent(kind.equals("FULL") ? 75 : 15)
+        ? withMergedKeys(joined, all, left.from() + " " + join, pairs)
+        : joined;
   }
 
   /**
    * Adds the value of either side for each pair of keys, as USING does. Sometimes it is only nearly
    * that: one side is another column, or a constant takes the place of a NULL.
    */
-  private GeneratedRelation withMergedKeys(GeneratedRelation joined, List<GeneratedColumn> all, String from, KeyColumnPairs pairs) {
+  private GeneratedRelation withMergedKeys(
+      GeneratedRelation joined, List<GeneratedColumn> all, String from, KeyColumnPairs pairs) {
     SequencedMap<GeneratedColumn, String> merged = new LinkedHashMap<>();
     Map<GeneratedColumn, GeneratedColumn> names = new HashMap<>();
     for (int i = 0; i < pairs.left().size(); i++) {
       GeneratedColumn first = pairs.left().get(i);
       GeneratedColumn second = pairs.right().get(i);
       if (first.family() == second.family()) {
-        List<String> values = new ArrayList<>(random.shuffled(List.of(first.name(), second.name())));
+        List<String> values =
+            new ArrayList<>(random.shuffled(List.of(first.name(), second.name())));
         if (random.percent(8)) {
-          values.set(1, random.among(all.stream().filter(one -> one.family() == first.family()).toList()).name());
+          values.set(
+              1,
+              random
+                  .among(all.stream().filter(one -> one.family() == first.family()).toList())
+                  .name());
         } else if (random.percent(8)) {
           values.add(scalars.constant(first.family()));
         }
@@ -119,9 +128,13 @@ record BinaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
         names.put(second, either);
       }
     }
-    return merged.isEmpty() ? joined : new GeneratedRelation(
-        "SELECT %s, %s FROM %s".formatted(list(joined.columns()), definitions(merged), from),
-        concat(joined.columns(), merged.keySet()), joined.keyHints().renamed(names), joined.rows());
+    return merged.isEmpty()
+        ? joined
+        : new GeneratedRelation(
+            "SELECT %s, %s FROM %s".formatted(list(joined.columns()), definitions(merged), from),
+            concat(joined.columns(), merged.keySet()),
+            joined.keyHints().renamed(names),
+            joined.rows());
   }
 
   private GeneratedRelation subquery(

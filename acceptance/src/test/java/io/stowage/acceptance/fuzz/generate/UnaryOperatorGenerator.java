@@ -17,7 +17,7 @@ import java.util.SequencedMap;
  */
 record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator scalars) {
   GeneratedRelation any(GeneratedRelation input) {
-    return switch (random.between(0, 17)) {
+    return switch (random.between(0, 18)) {
       case 0, 1, 2 -> input.where(scalars.condition(input));
       case 3, 4, 5, 6 -> project(input);
       case 7, 8, 9, 10 -> aggregate(input);
@@ -25,6 +25,7 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
       case 12 -> groupingSets(input);
       case 13, 14, 15 -> new WindowOperatorGenerator(random, scalars).over(input);
       case 16 -> random.percent(70) ? unnest(input) : recursion(input);
+      case 17 -> inlineRows(input);
       default -> limit(input);
     };
   }
@@ -124,6 +125,37 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
       calls.put(scalars.fresh(call.family()), call.sql());
     }
     return calls;
+  }
+
+  /** Turns some columns into rows. The layout stays, but no key does. */
+  private GeneratedRelation inlineRows(GeneratedRelation input) {
+    GeneratedColumn key = random.among(input.keys(random));
+    GeneratedColumn value = scalars.fresh(key.family());
+    List<String> rows = new ArrayList<>();
+    for (GeneratedColumn column :
+        concat(List.of(key), random.some(input.columnsOf(key.family()), 2))) {
+      rows.add(
+          "SELECT %s AS %s%s"
+              .formatted(
+                  column, value, random.percent(25) ? " WHERE " + scalars.condition(input) : ""));
+    }
+    rows.add("SELECT " + scalars.constant(key.family()));
+    String united = "(%s) AS l_%s".formatted(String.join(" UNION ALL ", rows), value);
+    if (random.percent(25)) {
+      ScalarExpressionGenerator.TypedExpression total = scalars.aggregate(value, false, "");
+      return input.extended(
+          new LinkedHashMap<>(
+              Map.of(
+                  scalars.fresh(total.family()),
+                  "(SELECT %s FROM %s)".formatted(total.sql(), united))),
+          input.keyHints());
+    }
+    return new GeneratedRelation(
+        "SELECT %s, %s FROM %s, LATERAL %s"
+            .formatted(list(input.columns()), value, input.from(), united),
+        concat(input.columns(), List.of(value)),
+        random.percent(25) ? input.keyHints().renamed(Map.of(key, value)) : input.keyHints(),
+        rows.size() * input.rows());
   }
 
   private GeneratedRelation distinct(GeneratedRelation input) {

@@ -68,6 +68,12 @@ public final class ComparisonSimplifier {
           ? truthOf(holds(comparison, Value.compare(a.value(), b.value())))
           : compare(comparison.mirrored().orElseThrow(), right, left);
     }
+    if ((comparison == EQUAL || comparison == NOT_EQUAL)
+        && isIntegerAsText(left)
+        && isIntegerAsText(right)) {
+      return compare(
+          comparison, ((FunctionCall) left).argument(0), ((FunctionCall) right).argument(0));
+    }
     FunctionCall unchanged = FunctionCall.predicate(comparison, left, right);
     Expr bare = LosslessCasts.unwrap(left);
     if (right instanceof Literal literal) {
@@ -86,6 +92,14 @@ public final class ComparisonSimplifier {
             bare.type().isInteger() ? left : bare,
             other.type().isInteger() ? right : other)
         : unchanged;
+  }
+
+  /** Such texts are equal exactly if their numbers are, by which the rows may be stored. */
+  private static boolean isIntegerAsText(Expr value) {
+    return value instanceof FunctionCall call
+        && call.function() == ScalarFunction.CAST
+        && call.type().equals(DataType.TEXT)
+        && call.argument(0).type().isInteger();
   }
 
   static Expr in(Expr subject, List<Expr> candidates) {

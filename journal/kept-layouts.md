@@ -1,0 +1,27 @@
+# Layouts that everyday SQL used to lose
+
+## The problem
+Of 32 short jobs over tables that were all stored by `hash(id) sorted(id)`, 14 shuffled the table or left an output without that layout, which made every later job shuffle too.
+The freight night has almost none of these shapes, so no benchmark showed it.
+
+## A FULL JOIN's merged key
+`USING (id)` returns `coalesce(a.id, b.id)`. Every row stays in the partition of the side that it has, so that value is routed as the inputs were, and NULLs too.
+
+| Option | Outcome |
+|---|---|
+| Rewrite to an anti join and a union | Not built. It reads one input twice, and a chain of n joins 2^n times. |
+| Let the join return the merged key | Not built. Every rule that assumes that a join returns only its inputs' columns would have had to learn of it, and the naive plan's rows would have changed. |
+| Let claims hold expressions | Not built. Every comparison of properties would have had to match expressions. |
+| Give each key a name for the merged value, which the join does not return | Built. Claims could already name dropped columns, so filters, projections and further joins pass it on with no new rule. |
+
+The search reduces a `coalesce` pair by pair until one name is left. The checker instead asks which value each argument equals unless it is NULL, and which is NULL only if all are.
+The same fact with the preserved key in place of the name covers LEFT and RIGHT joins.
+
+A merge join returned its unmatched right rows after each batch of that input. It now puts them between the other rows, if the order is claimed. It cannot where it hashes further keys, since its table reorders those rows.
+
+## The others
+- **A lateral VALUES** was decorrelated by the general algorithm: one join with the distinct outer values for each of its rows. Its rows are now computed as columns of the outer row, and an `Expand` repeats that row.
+  `Expand` had kept no order, so it learned to interleave its variants. That costs a copy of the varied columns, and is done only where the order is claimed. A total over such rows becomes an expression.
+- **DISTINCT ON** under a declared layout was refused, because its ORDER BY was taken for the table's. Without a declared layout it still is, since a table that was made with ORDER BY is promised to keep it.
+- **A shared WITH query** got the layout that its readers voted for at any price, so two million rows were repartitioned to lay out a thousand results. It now gets it only if that costs less than the readers' own exchanges and sorts.
+- **Integers compared as text** are compared as integers. `md5` and `coalesce(id, -1)` on both sides still shuffle: the first is not injective by definition, and the second matches NULL with -1.

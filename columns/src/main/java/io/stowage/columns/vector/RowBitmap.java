@@ -70,6 +70,32 @@ public final class RowBitmap {
     }
   }
 
+  /**
+   * The rows whose numbers have their bits set in {@code set}. No store's address depends on a
+   * load, so the loads overlap.
+   */
+  public static RowBitmap ofMembers(long[] set, int[] numbers, int size) {
+    RowBitmap members = new RowBitmap(size);
+    byte[] bytes = members.bytes;
+    for (int i = 0; i < size / Byte.SIZE; i++) {
+      bytes[i] = (byte) (fourBits(set, numbers, 8 * i) + 16 * fourBits(set, numbers, 8 * i + 4));
+    }
+    for (int row = size & -Byte.SIZE; row < size; row++) {
+      bytes[row / Byte.SIZE] |= (byte) (bit(set, numbers[row]) << (row % Byte.SIZE));
+    }
+    return members;
+  }
+
+  private static int fourBits(long[] set, int[] numbers, int at) {
+    return bit(set, numbers[at])
+        + 2 * bit(set, numbers[at + 1])
+        + 4 * (bit(set, numbers[at + 2]) + 2 * bit(set, numbers[at + 3]));
+  }
+
+  private static int bit(long[] set, int number) {
+    return (int) (set[number >>> 6] >>> number) & 1;
+  }
+
   /** The rows whose flags are set. */
   public static RowBitmap of(boolean[] flags, int size) {
     RowBitmap set = new RowBitmap(size);

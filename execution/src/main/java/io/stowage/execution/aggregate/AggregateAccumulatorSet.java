@@ -123,7 +123,7 @@ final class AggregateAccumulatorSet {
         counts.addCounted(
             Objects.requireNonNull(first.counted(batch, scratch)), batch.rows(), groups);
       } else {
-        int[] accepted = scratch.ints(batch.rows());
+        int[] accepted = scratch.ints(batch.rows() + Byte.SIZE);
         int count = first.listAccepted(batch, accepted);
         addUnfiltered(
             calls,
@@ -145,7 +145,7 @@ final class AggregateAccumulatorSet {
       AggregateArgumentReader first = inputs.get(calls.getFirst());
       Batch rows = batch;
       if (first.isFiltered()) {
-        int[] accepted = scratch.ints(batch.rows());
+        int[] accepted = scratch.ints(batch.rows() + Byte.SIZE);
         rows = batch.drawingFrom(scratch).select(accepted, first.listAccepted(batch, accepted));
       }
       for (int c : calls) {
@@ -243,7 +243,7 @@ final class AggregateAccumulatorSet {
   long growthBound(Batch batch) {
     long bound = 0;
     for (int c = 0; c < inputs.size(); c++) {
-      bound += accumulators.get(c).growthBound(inputs.get(c).read(batch));
+      bound += accumulators.get(c).growthBound(inputs.get(c).unfiltered(batch));
     }
     return bound;
   }

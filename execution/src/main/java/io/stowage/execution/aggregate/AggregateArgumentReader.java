@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
@@ -39,14 +40,9 @@ public final class AggregateArgumentReader {
   /** Writes the rows that the filter accepts, and returns their number. */
   int listAccepted(Batch batch, int[] accepted) {
     LongVector truths = (LongVector) batch.column(filter);
-    int[] values = truths.ints();
-    boolean[] nulls = truths.nulls();
-    int count = 0;
-    for (int row = 0, rows = batch.rows(); row < rows; row++) {
-      accepted[count] = row;
-      count += values[row] & (nulls != null && nulls[row] ? 0 : 1);
-    }
-    return count;
+    int rows = batch.rows();
+    return IntArrays.positionsOfOnes(
+        NullMasks.zeroAt(truths.nulls(), truths.ints(), rows, batch.arena()), rows, accepted);
   }
 
   /** The argument of every row. That of COUNT(*) is a constant. */

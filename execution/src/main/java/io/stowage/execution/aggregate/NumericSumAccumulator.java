@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.Vector;
@@ -21,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class NumericSumAccumulator extends AggregateAccumulator {
   private static final int MOST_SCALES = 8;
+
+  /** The sums of all scales add up within 128 bits if their high words are below this. */
+  private static final long HIGH_WORD_LIMIT = Long.MAX_VALUE / (2 * MOST_SCALES);
 
   private record SumOfScale(int scale, IntegerSumAccumulator sums) {}
 
@@ -160,15 +164,23 @@ final class NumericSumAccumulator extends AggregateAccumulator {
   }
 
   private NumericVector sums(int from, int to, VectorArena arena) {
-    if (parts.size() == 1 && others.isEmpty()) {
-      SumOfScale only = parts.getFirst();
-      Optional<Vector> unscaled = only.sums().sumsOf128Bits(from, to, arena);
-      if (unscaled.isPresent()) {
-        return NumericVector.of(unscaled.get(), only.scale());
-      }
+    List<NumericVector> ofScales = new ArrayList<>();
+    for (int p = 0; others.isEmpty() && p < parts.size(); p++) {
+      SumOfScale part = parts.get(p);
+      part.sums()
+          .sumsOf128Bits(from, to, arena)
+          .ifPresent(unscaled -> ofScales.add(NumericVector.of(unscaled, part.scale())));
+    }
+    boolean inWords = others.isEmpty() && ofScales.size() == parts.size();
+    if (inWords && parts.size() == 1) {
+      return ofScales.getFirst();
     }
     NumericVectorBuilder sums = (NumericVectorBuilder) VectorBuilder.of(type, to - from);
+    UnscaledRegister term = new UnscaledRegister();
     for (int group = from; group < to; group++) {
+      if (inWords && appendSum(ofScales, group - from, term, sums)) {
+        continue;
+      }
       Value sum = others.get(group);
       for (SumOfScale part : parts) {
         sum = plus(sum, part.sums().sumAt(group, part.scale()));
@@ -176,6 +188,34 @@ final class NumericSumAccumulator extends AggregateAccumulator {
       sums.append(sum);
     }
     return sums.build();
+  }
+
+  /** Adds a row's terms in 128 bits, at their greatest scale. False if that might overflow. */
+  private static boolean appendSum(
+      List<NumericVector> terms, int row, UnscaledRegister term, NumericVectorBuilder sums) {
+    int scale = -1;
+    for (int p = 0; p < terms.size(); p++) {
+      scale = terms.get(p).isNull(row) ? scale : Math.max(scale, terms.get(p).scale());
+    }
+    if (scale < 0) {
+      sums.appendNull();
+      return true;
+    }
+    long high = 0;
+    long low = 0;
+    for (int p = 0; p < terms.size(); p++) {
+      if (!terms.get(p).isNull(row)) {
+        if (!terms.get(p).loadAt(row, scale, term)
+            || term.high() >= HIGH_WORD_LIMIT
+            || term.high() <= -HIGH_WORD_LIMIT) {
+          return false;
+        }
+        low += term.low();
+        high += term.high() + (Long.compareUnsigned(low, term.low()) < 0 ? 1 : 0);
+      }
+    }
+    sums.append(high, low, scale);
+    return true;
   }
 
   @Override

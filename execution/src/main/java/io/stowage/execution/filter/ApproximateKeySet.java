@@ -75,18 +75,14 @@ final class ApproximateKeySet {
       count = selectOfSome(keys, rows, tried, passed);
     } else {
       int[] bucketOfRow = codes != null && isNear(keys) ? bucketsOf(keys, codes) : bucketsOf(keys);
-      boolean fewInRange =
-          tried == keys.size()
-              && passed.length >= tried + Byte.SIZE
-              && (max - min) >>> 1 < (keys.max() - keys.min()) >>> 2;
-      count =
-          fewInRange
-              ? selectBuckets(
-                  bucketOfRow,
-                  passed,
-                  RowBitmap.within(bucketOfRow, tried, 0, bucketOf(max)).list(passed),
-                  passed)
-              : selectBuckets(bucketOfRow, rows, tried, passed);
+      if (tried < keys.size() || passed.length < tried + Byte.SIZE) {
+        count = selectBuckets(bucketOfRow, rows, tried, passed);
+      } else if ((max - min) >>> 1 < (keys.max() - keys.min()) >>> 2) {
+        int inRange = RowBitmap.within(bucketOfRow, tried, 0, bucketOf(max)).list(passed);
+        count = selectBuckets(bucketOfRow, passed, inRange, passed);
+      } else {
+        count = RowBitmap.ofMembers(buckets, bucketOfRow, tried).list(passed);
+      }
     }
     return keys.nulls() == null ? count : withoutNulls(keys, passed, count);
   }
@@ -128,14 +124,19 @@ final class ApproximateKeySet {
     return found;
   }
 
+  /** Tests a word's worth of rows before it lists any, so that the loads overlap. */
   private int selectBuckets(int[] bucketOfRow, int[] rows, int tried, int[] passed) {
     long[] bits = buckets;
     int count = 0;
-    for (int i = 0; i < tried; i++) {
-      int row = rows[i];
-      int bucket = bucketOfRow[row];
-      passed[count] = row;
-      count += (int) (bits[bucket >>> 6] >>> bucket) & 1;
+    for (int from = 0; from < tried; from += Long.SIZE) {
+      long word = 0;
+      for (int i = Math.min(tried, from + Long.SIZE) - 1; i >= from; i--) {
+        int bucket = bucketOfRow[rows[i]];
+        word = 2 * word + (bits[bucket >>> 6] >>> bucket & 1);
+      }
+      for (; word != 0; word &= word - 1) {
+        passed[count++] = rows[from + Long.numberOfTrailingZeros(word)];
+      }
     }
     return count;
   }

@@ -72,7 +72,7 @@ public final class RuntimeJoinFilter {
     int position = input.columns().indexOf(column);
     return new FilterOperator(
         batch -> {
-          int[] passed = batch.arena().ints(batch.rows());
+          int[] passed = batch.arena().ints(batch.rows() + Byte.SIZE);
           int count =
               keys.select(
                   mapping.apply(batch.column(position)),
@@ -114,6 +114,9 @@ public final class RuntimeJoinFilter {
     }
 
     @Override
+ public boolean dropsNulls() { return true; }
+
+ @Override
     public int narrow(Batch page, int[] rows, int tried) {
       int count = keys.select(mapping.apply(page.column(0)), rows, tried, rows);
       rowsTried += tried;

@@ -4,72 +4,34 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
-import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Assigns ids to the distinct keys of a join's build side, whose rows are all known beforehand.
  * After construction it is read-only, and any number of threads may look keys up. NULL equals NULL.
  */
-public final class JoinKeyIndex {
+public sealed interface JoinKeyIndex permits PackedJoinKeyIndex, DenseJoinKeyIndex {
   /** What a {@link Lookup} answers for a key that is not there. */
-  public static final int ABSENT = PackedKeyIndex.ABSENT;
-
-  private static final int DIRECT_SLOTS_PER_ROW = 4;
-  private static final int BITMAP_BITS_PER_ROW = 256;
-
-  /**
-   * Smaller inputs are sized as if they had this many rows, so that they get a direct index at the
-   * cost of a few kilobytes.
-   */
-  private static final int LEAST_ROWS = 1024;
-
-  private final HashKeyEncoder lanes;
-  private final KeyBitPacker packer;
-  private final PackedKeyIndex.Searchable index;
-  private final @Nullable JoinKeyBloomFilter filter;
-  private final int size;
-  private final long storedBytes;
+  int ABSENT = PackedKeyIndex.ABSENT;
 
   /**
    * Indexes at least one row.
    *
    * @param ids receives the id of each row's key; they count from 0 in order of first appearance
    */
-  public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids) {
-
-    int rows = keys.rows();
-    lanes = HashKeyEncoder.of(types);
-    List<LongVector> values = lanes.encode(keys, VectorArena.HEAP);
-    List<KeyLaneRange> ranges = new ArrayList<>();
-    for (LongVector lane : values) {
-      ranges.add(new KeyLaneRange());
-      ranges.getLast().include(lane);
+  static JoinKeyIndex of(List<DataType> types, Batch keys, int[] ids) {
+    if (keys.width() == 1 && keys.column(0) instanceof LongVector key && key.nullCount() == 0) {
+      LongVector tight = key.withNulls(null).tight();
+      if (DenseJoinKeyIndex.suits(tight)) {
+        return new DenseJoinKeyIndex(tight, ids);
+      }
     }
-    packer = new KeyBitPacker(ranges, false);
-    long[][] words = new long[packer.words()][rows];
-    packer.pack(values, rows, words, VectorArena.HEAP);
-    index = indexFor(KeyBitPacker.bitsOf(ranges), words, rows);
-    size = index.insert(words, rows, ids, words, 0);
-    storedBytes = index instanceof WideKeyHashIndex ? (long) Long.BYTES * words.length * rows : 0;
-    filter = index instanceof LinearProbingIndex ? new JoinKeyBloomFilter(words, size) : null;
-  }
-
-  private PackedKeyIndex.Searchable indexFor(int bits, long[][] words, int rows) {
-    double slotsPerRow = Math.scalb(1.0, bits) / Math.max(rows, LEAST_ROWS);
-    if (slotsPerRow <= DIRECT_SLOTS_PER_ROW) {
-      return new DirectArrayKeyIndex(bits);
-    }
-    return slotsPerRow <= BITMAP_BITS_PER_ROW
-        ? new BitmapKeyIndex(bits, words[0], rows)
-        : LinearProbingIndex.of(Math.max(rows, Math.min(4 * rows, 16 * LEAST_ROWS)), packer);
+    return new PackedJoinKeyIndex(types, keys, ids);
   }
 
   /** About how much memory it takes to index these keys. */
-  public static long bytesFor(Batch keys) {
+  static long bytesFor(Batch keys) {
     long bytes = (32L + 24L * keys.width()) * keys.rows();
     for (Vector key : keys.columns()) {
       bytes += key instanceof TextVector text ? text.totalLength() : 0;
@@ -78,56 +40,15 @@ public final class JoinKeyIndex {
   }
 
   /** The number of distinct keys. */
-  public int size() {
-    return size;
-  }
+  int size();
 
-  public long bytes() {
-    return storedBytes + index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
-  }
+  long bytes();
 
-  public Lookup lookup() {
-    return new Lookup();
-  }
+  Lookup lookup();
 
-  private static int countAbsent(int[] ids, int rows) {
-    int absent = 0;
-    for (int row = 0; row < rows; row++) {
-      absent += ids[row] >>> 31;
-    }
-    return absent;
-  }
-
-  /** Looks keys up in the index. It has scratch arrays, so each thread needs its own. */
-  public final class Lookup {
-    private final HashKeyEncoder reader = lanes.reader();
-    private final VectorArena scratch = VectorArena.reusing();
-    private long[][] words = new long[1][0];
-
-    /**
-     * Whether most keys of the last batch were absent. Only then is the Bloom filter worth its
-     * cost.
-     */
-    private boolean mostlyAbsent;
-
-    private Lookup() {}
-
+  /** Looks keys up in the index. It may have scratch arrays, so each thread needs its own. */
+  interface Lookup {
     /** Writes the id of each row's key, or {@link #ABSENT}. */
-    public void find(Batch keys, int[] ids) {
-      int rows = keys.rows();
-      scratch.recycle();
-      List<LongVector> values = reader.encode(keys, scratch);
-      words = packer.allocateWords(words, rows);
-      boolean allFit = packer.pack(values, rows, words, scratch);
-      if (filter != null && mostlyAbsent) {
-        filter.find(index, words, rows, ids, scratch);
-      } else {
-        index.find(words, rows, ids);
-      }
-      mostlyAbsent = filter != null && 2 * countAbsent(ids, rows) > rows;
-      if (!allFit) {
-        packer.rejectOutOfRange(values, rows, ids, scratch);
-      }
-    }
+    void find(Batch keys, int[] ids);
   }
 }

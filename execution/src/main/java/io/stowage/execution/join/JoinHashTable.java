@@ -45,7 +45,7 @@ final class JoinHashTable {
     Batch all = Batch.concat(batches);
     int[] ids = new int[all.rows()];
     index =
-        new JoinKeyIndex(types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids);
+        JoinKeyIndex.of(types.subList(0, keyCount), JoinInputProjection.keys(all, keyCount), ids);
     if (keysOnly || index.size() == all.rows()) {
       rows = all;
       starts = new int[0];

@@ -1,5 +1,6 @@
 package io.stowage.execution.join;
 
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.CodeRange;
@@ -55,7 +56,10 @@ final class JoinRowPairs {
       IntArrays.countFrom(from, size, probe);
       row = to;
     } else {
-      fillSingles(candidates.first, to);
+      fillProbeRows(candidates, to, true);
+      for (int i = 0; i < size; i++) {
+        build[i] = candidates.first[probe[i]];
+      }
     }
   }
 
@@ -63,23 +67,17 @@ final class JoinRowPairs {
   void fillProbeRows(JoinMatchCandidates candidates, int end, boolean matched) {
     int[] first = candidates.first;
     int to = Math.min(end, row + LIMIT);
+    if (row == 0) {
+      RowBitmap found = RowBitmap.within(first, to, 0, Integer.MAX_VALUE);
+      size = (matched ? found : found.invert()).list(probe);
+      row = to;
+      return;
+    }
     int flip = matched ? -1 : 0;
     int count = 0;
     for (int at = row; at < to; at++) {
       probe[count] = at;
       count += (first[at] ^ flip) >>> 31;
-    }
-    size = count;
-    row = to;
-  }
-
-  private void fillSingles(int[] first, int to) {
-    int count = 0;
-    for (int at = row; at < to; at++) {
-      int match = first[at];
-      probe[count] = at;
-      build[count] = match;
-      count += ~match >>> 31;
     }
     size = count;
     row = to;

@@ -46,7 +46,7 @@ class KeyTablesTest {
     List<List<Value>> rows = samples.rows(types, 1 + samples.below(700));
     Map<List<Value>, Integer> expected = new HashMap<>();
     int[] ids = new int[rows.size()];
-    JoinKeyIndex.Lookup lookup = new JoinKeyIndex(types, samples.batch(types, rows), ids).lookup();
+    JoinKeyIndex.Lookup lookup = JoinKeyIndex.of(types, samples.batch(types, rows), ids).lookup();
     assertThat(ids).isEqualTo(number(rows, expected));
     for (List<List<Value>> probe : List.of(samples.rows(types, 300), rows)) {
       int[] found = new int[probe.size()];
@@ -70,7 +70,7 @@ class KeyTablesTest {
     Batch built = Batch.of(4, coded(samples), coded(samples));
     int[] builtIds = new int[4];
     JoinKeyIndex.Lookup lookup =
-        new JoinKeyIndex(types.subList(0, 1), built.project(0), builtIds).lookup();
+        JoinKeyIndex.of(types.subList(0, 1), built.project(0), builtIds).lookup();
     List<Value> builtKeys = built.toRows(types).stream().map(List::getFirst).toList();
     for (int batch = 0; batch < 6; batch++) {
       Batch keys = Batch.of(4, coded(samples), coded(samples));

@@ -1,5 +1,7 @@
 package io.stowage.storage.read;
 
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -24,6 +26,13 @@ record ConjunctPredicate(Expr expression, List<Column> inputs, CompiledFilter fi
   @Override
   public boolean allPass(Function<Column, MinMaxStatistics> bounds) {
     return MinMaxPredicateResult.of(expression, bounds).alwaysTrue();
+  }
+
+  @Override
+  public boolean dropsNulls() {
+    return expression instanceof FunctionCall call
+        && call.function() == ScalarFunction.IS_NOT_NULL
+        && call.argument(0) instanceof Column;
   }
 
   @Override

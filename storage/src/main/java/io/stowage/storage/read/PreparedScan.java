@@ -29,6 +29,7 @@ public final class PreparedScan {
   private final VerifiedFileLayout stamp;
   private final Map<Column, Integer> positions = new HashMap<>();
   private final List<PushdownPredicate> predicates;
+  private final PredicateOrder order;
   private final DecodeBuffers buffers = new DecodeBuffers();
 
   public PreparedScan(Stage.FieldsAndLayout shape, Scan scan) {
@@ -43,6 +44,7 @@ public final class PreparedScan {
     this.stamp = VerifiedFileLayout.of(shape);
     scan.columns().forEach(column -> positions.put(column, positions.size()));
     this.predicates = PushdownPredicate.allOf(scan.filter(), further);
+    this.order = new PredicateOrder(predicates);
   }
 
   int positionOf(Column column) {
@@ -64,9 +66,13 @@ public final class PreparedScan {
     return tableFields.get(field).identityAt(field);
   }
 
-  /** The predicates, in the order in which they must be evaluated. */
+  /** The predicates, in their planned order. */
   List<PushdownPredicate> predicates() {
     return predicates;
+  }
+
+  PredicateOrder order() {
+    return order;
   }
 
   boolean mayPass(Function<Column, MinMaxStatistics> bounds) {

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
@@ -120,11 +121,17 @@ final class RowGroupScanner {
     boolean listed = deleted.countAmong(starts[page], rows) > 0;
     int[] survivors = spec.buffers().everyRow(listed ? rows : 0);
     int count = listed ? deleted.selectLive(starts[page], rows, survivors) : rows;
-    for (PushdownPredicate predicate : spec.predicates()) {
+    for (PredicateOrder.Step step : spec.order().forNextPage()) {
+      PushdownPredicate predicate = step.predicate();
       if (count > 0 && !predicate.allPass(this::bounds)) {
         survivors = listed ? survivors : spec.buffers().everyRow(rows);
         listed = true;
+        int tried = count;
         count = predicate.narrow(inputsOf(predicate, work), survivors, count);
+        step.record(tried, count);
+        if (predicate.dropsNulls()) {
+          forgetNulls(spec.positionOf(predicate.inputs().getFirst()));
+        }
       }
     }
     if (count == 0) {
@@ -143,6 +150,13 @@ final class RowGroupScanner {
               : column(position, work).gather(survivors, count, output);
     }
     return Batch.of(count, columns);
+  }
+
+  /** No survivor is NULL in this column, so nobody need gather or count its flags. */
+  private void forgetNulls(int position) {
+    if (decoded[position] instanceof LongVector wholes && wholes.codes() != null) {
+      decoded[position] = wholes.withNulls(null);
+    }
   }
 
   private Batch inputsOf(PushdownPredicate predicate, VectorArena work) {

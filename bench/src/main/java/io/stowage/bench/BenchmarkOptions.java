@@ -85,7 +85,7 @@ final class BenchmarkOptions {
       split = ",",
       paramLabel = "NAME",
       description =
-          "Instead of one system, compares the first of these with the others: aware, blind, naive, spark, duckdb.")
+          "Instead of one system, compares the first of these with the others: aware, blind, naive, spark, duckdb (on Parquet files), duckdb_tables (on its own tables in memory).")
   @Nullable List<ComparedSystem> contestants;
 
   @Option(

@@ -1,5 +1,6 @@
 package io.stowage.bench;
 
+import java.util.Map;
 import com.google.common.io.Closer;
 import io.stowage.bench.comparison.ComparedSystem;
 import io.stowage.bench.comparison.RunningSystemUnderTest;
@@ -62,7 +63,8 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
       List<URI> coordinators,
       ClusterNetworkLinks links,
       List<ProcessHandle> nodes,
-      Supplier<OptionalDouble> workersCpuSeconds) {}
+      Supplier<OptionalDouble> workersCpuSeconds,
+ Supplier<Map<String, Long>> workCounts) {}
 
   SystemsUnderTestLauncher(BenchmarkOptions options, String name, Workload workload) {
     this.options = options;
@@ -122,8 +124,11 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
       case SPARK ->
           new SparkSystemUnderTest(
               clusterOptions.spark(options.scale, options.concurrency), scratch);
-      case DUCKDB ->
+      case DUCKDB, DUCKDB_TABLES ->
           new DuckDbSystemUnderTest(
+              contestant == ComparedSystem.DUCKDB
+                  ? DuckDbSystemUnderTest.Storage.PARQUET
+                  : DuckDbSystemUnderTest.Storage.OWN_TABLES,
               scratch,
               clusterOptions.duckDbThreads(options.concurrency),
               clusterOptions.duckDbSettings);
@@ -136,6 +141,7 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
         stowage,
         cluster().links(),
         cluster().workersCpuSeconds(),
+cluster().workCounts(),
         cluster().nodes(),
         new ThirdCopyWaiter(stowage, Duration.ofSeconds(clusterOptions.copiesWait), progress));
   }
@@ -164,7 +170,8 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
         urls,
         new RemoteClusterLinks(Optional.ofNullable(clusterOptions.linkMbit), metrics),
         List.of(),
-        () -> metrics.map(WorkerMetricsScraper::cpuSeconds).orElse(OptionalDouble.empty()));
+        () -> metrics.map(WorkerMetricsScraper::cpuSeconds).orElse(OptionalDouble.empty()),
+ () -> metrics.map(WorkerMetricsScraper::workCounts).orElse(Map.of()));
   }
 
   private static List<String> workerAddresses(List<URI> urls, int port) throws SQLException {
@@ -195,7 +202,7 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
       URI url =
           routed.start(links, clusterOptions.cores(), memory, clusterOptions.coordinatorOptions());
       return new MeasuredCluster(
-          List.of(url), links, routed.processes(), cpuSeconds(routed.workerProcesses()));
+          List.of(url), links, routed.processes(), cpuSeconds(routed.workerProcesses()), Map::of);
     }
     ClusterNetworkLinks links =
         clusterOptions.linkMbit == null
@@ -214,7 +221,17 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
         status.urls(),
         links,
         status.processes(_ -> true),
-        cpuSeconds(status.processes(node -> node.role().equals("worker"))));
+        cpuSeconds(status.processes(node -> node.role().equals("worker"))),
+ workCounts(local));
+  }
+
+  /** A cluster with a worker that is down can still be measured, but is not counted. */
+  private static Supplier<Map<String, Long>> workCounts(LocalClusterController local) {
+    try {
+      return new WorkerMetricsScraper(local.workerHttpAddresses())::workCounts;
+    } catch (IOException _) {
+      return Map::of;
+    }
   }
 
   private List<ProcessHandle> processes(SystemUnderTest system) throws IOException, SQLException {

@@ -9,10 +9,15 @@ public enum ComparedSystem {
   BLIND,
   NAIVE,
   SPARK,
-  DUCKDB;
+  DUCKDB,
+  DUCKDB_TABLES;
 
   public boolean isStowage() {
-    return this != SPARK && this != DUCKDB;
+    return this != SPARK && !isDuckDb();
+  }
+
+  public boolean isDuckDb() {
+    return this == DUCKDB || this == DUCKDB_TABLES;
   }
 
   public String system() {

@@ -16,13 +16,13 @@ import java.util.function.Function;
  */
 record EachTemplateAloneTable(List<ComparedSystem> contestants, SystemComparisonRound round) {
   private static final String HEADING = "%-22s";
-  private static final String CELL = "%15s";
+  private static final String CELL = "%22s";
 
   List<String> lines() {
     StringBuilder header = new StringBuilder(HEADING.formatted("each alone"));
     contestants.forEach(contestant -> header.append(CELL.formatted(contestant + " cpu ms")));
     contestants.stream()
-        .filter(contestant -> contestant != ComparedSystem.DUCKDB)
+        .filter(contestant -> !contestant.isDuckDb())
         .forEach(contestant -> header.append(CELL.formatted(contestant + " wire MB")));
     List<String> lines = new ArrayList<>(List.of(header.toString()));
     BenchmarkReport first = round.report(contestants.getFirst());
@@ -53,7 +53,7 @@ record EachTemplateAloneTable(List<ComparedSystem> contestants, SystemComparison
           cell(jobs.apply(round.report(contestant)), JobCostMetric.PROCESS_CPU_MS, "%.0f", 1));
     }
     for (ComparedSystem contestant : contestants) {
-      if (contestant != ComparedSystem.DUCKDB) {
+      if (!contestant.isDuckDb()) {
         row.append(
             cell(jobs.apply(round.report(contestant)), JobCostMetric.WIRE_BYTES, "%.2f", 1e6));
       }

@@ -1,5 +1,7 @@
 package io.stowage.bench.network;
 
+import io.stowage.model.metric.WorkCounter;
+import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
@@ -52,10 +54,28 @@ public final class WorkerMetricsScraper {
     return sum("stowage_sent_bytes_total");
   }
 
+  /** The sums of the workers' {@link WorkCounter}s, by label. An older release has none. */
+  public Map<String, Long> workCounts() {
+    refreshAll();
+    Map<String, Long> counts = new LinkedHashMap<>();
+    for (WorkCounter counter : WorkCounter.values()) {
+      latestSum(counter.metric()).ifPresent(sum -> counts.put(counter.label(), (long) sum));
+    }
+    return counts;
+  }
+
   private OptionalDouble sum(String name) {
+    refreshAll();
+    return latestSum(name);
+  }
+
+  private void refreshAll() {
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       pages.forEach(page -> threads.execute(() -> refresh(page)));
     }
+  }
+
+  private OptionalDouble latestSum(String name) {
     return latest.values().stream()
         .filter(values -> values.containsKey(name))
         .mapToDouble(values -> Double.parseDouble(values.getProperty(name)))

@@ -1,5 +1,6 @@
 package io.stowage.bench.runner;
 
+import java.util.Map;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param coreShare of the workers' cores, until the last job ended
  * @param cpuSeconds of all nodes, until all copies existed
  * @param compilerSeconds the part of those that just-in-time compilers used
+ * @param workCounts the workers' calls, tasks, files and syncs, until all copies existed
  */
 public record ClusterUsage(
     int workers,
@@ -52,7 +54,8 @@ public record ClusterUsage(
     @Nullable Long droppedPackets,
     @Nullable Double coreShare,
     @Nullable Double cpuSeconds,
-    @Nullable Double compilerSeconds) {
+    @Nullable Double compilerSeconds,
+    Map<String, Long> workCounts) {
 
   /** One line of names and values, for people and scripts alike. */
   public String summary() {

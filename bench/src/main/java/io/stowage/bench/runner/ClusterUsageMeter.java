@@ -1,5 +1,6 @@
 package io.stowage.bench.runner;
 
+import java.util.LinkedHashMap;
 import io.stowage.bench.network.ClusterNetworkLinks;
 import io.stowage.bench.systems.FinishedJobPoller;
 import io.stowage.bench.systems.JobCostMetric;
@@ -23,12 +24,14 @@ import org.jspecify.annotations.Nullable;
  * links stay capped until its own copies exist, so that each round pays for exactly its own bytes.
  *
  * @param workersCpuSeconds gives the processor time of all the workers so far, if it can be known
+ * @param workCounts gives what the workers have counted so far
  * @param nodes the cluster's processes on this machine
  */
 public record ClusterUsageMeter(
     StowageSystemUnderTest cluster,
     ClusterNetworkLinks links,
     Supplier<OptionalDouble> workersCpuSeconds,
+    Supplier<Map<String, Long>> workCounts,
     List<ProcessHandle> nodes,
     ThirdCopyWaiter copies) {
   private record Worker(long incarnation, long cores) {}
@@ -69,6 +72,7 @@ public record ClusterUsageMeter(
     private final FinishedJobPoller history;
     private long backgroundBytes;
     private double compilerSeconds;
+    private final Map<String, Long> counted = new LinkedHashMap<>();
 
     private Measurement(WorkloadRunner.TimingListener inner) throws SQLException {
       history = new FinishedJobPoller(cluster);
@@ -79,6 +83,7 @@ public record ClusterUsageMeter(
     public void starting() throws SQLException, IOException, InterruptedException {
       copies.await();
       workers = workersUp();
+      workCounts.get().forEach((name, count) -> counted.put(name, -count));
       inner.starting();
       links.cap();
       startEpochSecond = Instant.now().getEpochSecond();
@@ -94,6 +99,7 @@ public record ClusterUsageMeter(
       copiesEnded = sample();
       inner.ended();
       compilerSeconds += ProcessCpuTime.compilerSeconds(nodes);
+      workCounts.get().forEach((name, count) -> counted.merge(name, count, Long::sum));
       backgroundBytes = ReportedJobCosts.sum(history.next().backgroundJobs()).networkBytes();
       Map<String, Worker> now = workersUp();
       workersLost =
@@ -145,7 +151,8 @@ public record ClusterUsageMeter(
               : (jobsEnded.cpuSeconds().orElseThrow() - start.cpuSeconds().orElseThrow())
                   / (cores * jobsSeconds),
           nodes.isEmpty() ? null : copiesEnded.nodesCpuSeconds() - start.nodesCpuSeconds(),
-          nodes.isEmpty() ? null : Math.max(0, compilerSeconds));
+          nodes.isEmpty() ? null : Math.max(0, compilerSeconds),
+ counted);
     }
 
     private @Nullable Double linkShare(double bytes, Sample until) {

@@ -41,7 +41,7 @@ public final class ScoreboardCommand implements Callable<Integer> {
       paramLabel = "LINE",
       showDefaultValue = Visibility.NEVER,
       description =
-          "night-1, night-10, tpcds, capped-links, many-workers, small-beside-large, late-fault, uneven-fleet or long-job. Default: all. capped-links and many-workers need root on Linux.")
+          "night-1, night-10, large-jobs, tpcds, capped-links, many-workers, small-beside-large, late-fault, uneven-fleet or long-job. Default: all. capped-links and many-workers need root on Linux.")
   List<String> names = new ArrayList<>();
 
   @Option(names = "--seed", paramLabel = "N", description = "Decides the rows and the jobs.")

@@ -18,13 +18,25 @@ final class ScoreboardRows {
     return rate(reports.getFirst());
   }
 
+  /** The second command's workers have so little memory that its jobs spill. */
+  static NamedFigures largeJobs(List<JsonNode> reports) {
+    JsonNode tight = reports.getLast();
+    return rate(reports.getFirst())
+        .add("spilling_jobs_per_hour", number(tight, "/jobs_per_hour"))
+        .add("spilling_cpu_ms_without_compilers", 1e3 * withoutCompilers(tight))
+        .add("spilled_mb_per_job", number(tight, "/total/costs/spilled_bytes") / 1e6 / jobs(tight));
+  }
+
   static NamedFigures besideDuckDb(List<JsonNode> reports) {
     JsonNode ours = reports.getFirst().at(ROUND + "aware/report");
-    JsonNode theirs = reports.getFirst().at(ROUND + "duckdb");
-    return rate(ours)
-        .add(
-            "over_duckdb", number(ours, "/jobs_per_hour") / number(theirs, "/report/jobs_per_hour"))
-        .add("duckdb_cpu_ms_per_job", 1e3 * number(theirs, "/cpu_seconds") / jobs(ours));
+    NamedFigures figures = rate(ours);
+    for (String rival : List.of("duckdb", "duckdb_tables")) {
+      JsonNode theirs = reports.getFirst().at(ROUND + rival);
+      figures
+          .add("over_" + rival, number(ours, "/jobs_per_hour") / number(theirs, "/report/jobs_per_hour"))
+          .add(rival + "_cpu_ms_per_job", 1e3 * number(theirs, "/cpu_seconds") / jobs(ours));
+    }
+    return figures;
   }
 
   static NamedFigures tpcds(List<JsonNode> reports) {
@@ -72,13 +84,18 @@ final class ScoreboardRows {
   }
 
   private static NamedFigures rate(JsonNode report) {
-    return new NamedFigures()
+    NamedFigures figures = new NamedFigures()
         .add("jobs_per_hour", number(report, "/jobs_per_hour"))
         .add("cpu_ms_per_job", 1e3 * perJob(report, "cpu_seconds"))
         .add("mb_per_job", perJob(report, "total_bytes") / 1e6)
         .add(
             "compilers_pct",
-            100 * perJob(report, "compiler_seconds") / perJob(report, "cpu_seconds"));
+            100 * perJob(report, "compiler_seconds") / perJob(report, "cpu_seconds"))
+        .add("cpu_ms_without_compilers", 1e3 * withoutCompilers(report));
+    report
+        .at("/cluster/work_counts")
+        .forEachEntry((name, count) -> figures.add(name + "_per_job", count.asDouble() / jobs(report)));
+    return figures;
   }
 
   private static double withoutCompilers(JsonNode report) {

@@ -11,8 +11,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * DuckDB in this process, reading and writing Parquet files. It shows what the jobs cost with no
- * network and one unsynced copy of each output. Its tables are sorted as their layouts say, so that
+ * DuckDB in this process, which shows what the jobs cost with no network and at most one unsynced
+ * copy of each output. Its tables are sorted as their layouts say, so that
  * scans can skip row groups.
  */
 public final class DuckDbSystemUnderTest implements SystemUnderTest {
@@ -39,11 +39,21 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
           "temp_directory",
           "");
 
+  /** Where it keeps inputs and outputs. */
+  public enum Storage {
+    PARQUET,
+
+    /** In memory, so it neither decodes nor writes anything. */
+    OWN_TABLES
+  }
+
+  private final Storage storage;
   private final DuckDbDatabase database;
 
   /** The {@code settings} are DuckDB's own, and replace those chosen here. */
-  public DuckDbSystemUnderTest(Path folder, int threads, Map<String, String> settings)
+  public DuckDbSystemUnderTest(Storage storage, Path folder, int threads, Map<String, String> settings)
       throws SQLException {
+    this.storage = storage;
     database = new DuckDbDatabase(folder, threads);
     Map<String, String> all = new HashMap<>(TUNED);
     all.putAll(settings);
@@ -55,17 +65,15 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
   @Override
   public void load(WorkloadTable table) throws SQLException {
     database.load(table);
-    write(
-        table.name(),
-        "FROM " + table.name() + table.sortKeys().map(" ORDER BY "::concat).orElse(""));
-    database.execute("DROP TABLE " + table.name());
-    publish(table.name());
+    String loaded = table.name() + "_as_loaded";
+    database.execute("ALTER TABLE %s RENAME TO %s".formatted(table.name(), loaded));
+    create(table.name(), "FROM " + loaded + table.sortKeys().map(" ORDER BY "::concat).orElse(""));
+    database.execute("DROP TABLE " + loaded);
   }
 
   @Override
   public void run(WorkloadJob job) throws SQLException {
-    write(job.name(), job.query());
-    publish(job.name());
+    create(job.name(), job.query());
   }
 
   @Override
@@ -76,14 +84,20 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
   /** DuckDB has been told not to preserve the order of a scan, so this asks for it. */
   @Override
   public void export(String table, Path csv) throws SQLException {
+    String rows =
+        switch (storage) {
+          case OWN_TABLES -> "FROM %s ORDER BY rowid".formatted(table);
+          case PARQUET ->
+              "SELECT * EXCLUDE (file_row_number) FROM read_parquet(%s, file_row_number = true) ORDER BY file_row_number"
+                  .formatted(DuckDbDatabase.literal(file(table)));
+        };
     database.execute(
-        "COPY (SELECT * EXCLUDE (file_row_number) FROM read_parquet(%s, file_row_number = true) ORDER BY file_row_number) TO %s (FORMAT csv, HEADER false)"
-            .formatted(DuckDbDatabase.literal(file(table)), DuckDbDatabase.literal(csv)));
+        "COPY (%s) TO %s (FORMAT csv, HEADER false)".formatted(rows, DuckDbDatabase.literal(csv)));
   }
 
   @Override
   public void drop(String table) throws SQLException, IOException {
-    database.execute("DROP VIEW IF EXISTS " + table);
+    database.execute("DROP %s IF EXISTS %s".formatted(storage == Storage.PARQUET ? "VIEW" : "TABLE", table));
     Files.deleteIfExists(file(table));
   }
 
@@ -92,13 +106,14 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
     database.close();
   }
 
-  private void write(String table, String query) throws SQLException {
+  private void create(String table, String query) throws SQLException {
+    if (storage == Storage.OWN_TABLES) {
+      database.execute("CREATE OR REPLACE TABLE %s AS %s".formatted(table, query));
+      return;
+    }
     database.execute(
         "COPY (%s) TO %s (FORMAT parquet, COMPRESSION lz4)"
             .formatted(query, DuckDbDatabase.literal(file(table))));
-  }
-
-  private void publish(String table) throws SQLException {
     database.execute(
         "CREATE OR REPLACE VIEW %s AS FROM read_parquet(%s)"
             .formatted(table, DuckDbDatabase.literal(file(table))));

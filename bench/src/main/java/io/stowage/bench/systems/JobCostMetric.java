@@ -22,6 +22,7 @@ public enum JobCostMetric {
   SORTS,
   SORTED_ROWS,
   SCANNED_ROWS,
+  SPILLED_BYTES,
   /**
    * The processor time of all the system's processes while the job ran. The benchmark measures it,
    * and only for a job that runs alone.

@@ -1,5 +1,6 @@
 package io.stowage.cli.node;
 
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.WorkerLoad;
@@ -86,6 +87,9 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
         "stowage_computed_copy_differences_total",
         "Tasks whose computed copies differed from the writer's files, and were discarded.",
         worker.computedCopies().differences());
+    for (WorkCounter counter : WorkCounter.values()) {
+      metrics.counter(counter.metric(), counter.description(), counter.total());
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
@@ -71,6 +72,7 @@ public final class StageTaskRunner implements CloseableResource {
   }
 
   private TaskResult run(Task task, TaskInputOutput links, FileTarget target) {
+    WorkCounter.TASKS.increment();
     return resources.limits(links.checkpoint()).apply(() -> compute(task, links, target));
   }
 

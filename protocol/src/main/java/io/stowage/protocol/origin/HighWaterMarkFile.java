@@ -1,5 +1,6 @@
 package io.stowage.protocol.origin;
 
+import io.stowage.model.metric.WorkCounter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -63,6 +64,7 @@ public final class HighWaterMarkFile {
       }
       opened.write(ByteBuffer.wrap(encode(highest)), 0);
       if (sync && number > synced) {
+        WorkCounter.SYNCS.increment();
         opened.force(false);
         synced = highest;
       }

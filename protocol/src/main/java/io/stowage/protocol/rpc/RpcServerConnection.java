@@ -1,5 +1,6 @@
 package io.stowage.protocol.rpc;
 
+import io.stowage.model.metric.WorkCounter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -79,6 +80,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
       var _ = channel.close();
       return;
     }
+    WorkCounter.CALLS.increment();
     long call = request.call();
     var delivery = new RpcDelivery();
     CompletableFuture<byte[]> answer =

@@ -1,5 +1,6 @@
 package io.stowage.storage.store;
 
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -186,6 +187,7 @@ public final class LocalDataFileStore implements DataFileSink {
 
   LocalFileWriter create(
       FileId id, Consumer<ByteBuffer> onWritten, Consumer<UnsyncedFile> onComplete) {
+    WorkCounter.FILES.increment();
     String name = id + "." + draftNumbers.incrementAndGet() + UnsyncedFile.SUFFIX;
     try {
       return disks.createOnAny(
@@ -510,6 +512,7 @@ public final class LocalDataFileStore implements DataFileSink {
 
   private static void syncFolder(Path folder) throws IOException {
     try (FileChannel channel = FileChannel.open(folder)) {
+      WorkCounter.SYNCS.increment();
       channel.force(true);
     }
   }

@@ -1,5 +1,6 @@
 package io.stowage.storage.store;
 
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.disk.Disk;
 import io.stowage.storage.disk.DiskErrors;
@@ -53,6 +54,7 @@ final class UnsyncedFile {
     }
     if (state == State.DRAFT) {
       try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+        WorkCounter.SYNCS.increment();
         channel.force(false);
         Files.move(path, name, StandardCopyOption.ATOMIC_MOVE);
         state = State.NAMED;

@@ -1,5 +1,6 @@
 package io.stowage.protocol.origin;
 
+import java.nio.file.attribute.UserDefinedFileAttributeView;
 import io.stowage.model.metric.WorkCounter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -21,10 +22,13 @@ import org.jspecify.annotations.Nullable;
 public final class HighWaterMarkFile {
   private static final int BYTES = 2 * Long.BYTES;
 
+  private static final String ATTRIBUTE = "stowage.mark";
+
   private final Path file;
   private final String owner;
   private volatile long highest;
   private volatile long synced;
+  private volatile long inAttribute;
 
   /** It stays open unless an interrupt closes it, since opening costs more than writing. */
   private @Nullable FileChannel opened;
@@ -33,10 +37,7 @@ public final class HighWaterMarkFile {
   public HighWaterMarkFile(Path file, String owner) throws IOException {
     this.file = file;
     this.owner = owner;
-    byte[] stored =
-        Arrays.copyOf(Files.exists(file) ? Files.readAllBytes(file) : new byte[0], BYTES);
-    long number = ByteBuffer.wrap(stored).getLong();
-    highest = Arrays.equals(stored, encode(number)) ? number : 0;
+    highest = Files.exists(file) ? decode(Files.readAllBytes(file)) : 0;
   }
 
   public long highest() {
@@ -49,11 +50,45 @@ public final class HighWaterMarkFile {
     }
   }
 
-  /** Likewise, and syncs the file unless it is known to have this number on disk. */
-  public void raiseDurablyTo(long number) {
-    if (number > synced) {
-      write(number, true);
+  /**
+   * Likewise, and the number is on disk after the next sync of a folder, always the same, that the
+   * caller must sync anyway. It travels in an extended attribute of that folder. Where the file
+   * system has none, this syncs the file.
+   */
+  public void raiseWithNextSyncOf(Path folder, long number) {
+    if (number > Math.max(synced, inAttribute)) {
+      write(number, !copyTo(folder, number));
     }
+  }
+
+  /** Takes over a number that only the folder has kept. A lost file stays lost. */
+  public void recoverFrom(Path folder) {
+    ByteBuffer stored = ByteBuffer.allocate(BYTES);
+    try {
+      attributesOf(folder).read(ATTRIBUTE, stored);
+      raiseTo(highest > 0 ? decode(stored.array()) : 0);
+    } catch (IOException _) {
+      // It has never had the attribute.
+    }
+  }
+
+  private synchronized boolean copyTo(Path folder, long number) {
+    long most = Math.max(highest, number);
+    try {
+      attributesOf(folder).write(ATTRIBUTE, ByteBuffer.wrap(encode(most)));
+      inAttribute = most;
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private static UserDefinedFileAttributeView attributesOf(Path folder) throws IOException {
+    var view = Files.getFileAttributeView(folder, UserDefinedFileAttributeView.class);
+    if (view == null) {
+      throw new IOException("the file system has no extended attributes");
+    }
+    return view;
   }
 
   private synchronized void write(long number, boolean sync) {
@@ -71,6 +106,12 @@ public final class HighWaterMarkFile {
     } catch (IOException _) {
       // The earlier number is still true, and the next one is tried again.
     }
+  }
+
+  private long decode(byte[] bytes) {
+    byte[] stored = Arrays.copyOf(bytes, BYTES);
+    long number = ByteBuffer.wrap(stored).getLong();
+    return Arrays.equals(stored, encode(number)) ? number : 0;
   }
 
   private byte[] encode(long number) {

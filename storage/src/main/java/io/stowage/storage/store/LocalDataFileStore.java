@@ -81,7 +81,7 @@ public final class LocalDataFileStore implements DataFileSink {
           Thread.ofPlatform().name("file-sync-", 0).daemon().factory(),
           new ThreadPoolExecutor.CallerRunsPolicy());
 
-  private volatile Optional<ObjLongConsumer<Path>> attemptRecorder = Optional.empty();
+  private volatile ObjLongConsumer<Path> attemptRecorder = (_, _) -> {};
 
   private LocalDataFileStore(DiskSet disks, String folderName) {
     this.disks = disks;
@@ -216,9 +216,9 @@ public final class LocalDataFileStore implements DataFileSink {
     }
   }
 
-  /** Has each sync also wait for an action, which gets a file's disk folder and its attempt. */
-  public void whileSyncing(ObjLongConsumer<Path> recorder) {
-    attemptRecorder = Optional.of(recorder);
+  /** Tells the recorder of each file's disk folder and attempt, before the file's name is synced. */
+  public void beforeSyncingNames(ObjLongConsumer<Path> recorder) {
+    attemptRecorder = recorder;
   }
 
   /** Returns once these complete files and their names would survive a power cut. */
@@ -234,6 +234,7 @@ public final class LocalDataFileStore implements DataFileSink {
     }
     if (!drafts.isEmpty()) {
       try {
+        drafts.forEach(draft -> attemptRecorder.accept(draft.disk().folder(), draft.id().attempt()));
         syncAndRenameAll(drafts);
         syncNamesOf(drafts);
       } catch (StowageException e) {
@@ -289,17 +290,10 @@ public final class LocalDataFileStore implements DataFileSink {
   }
 
   private void syncAndRenameAll(List<UnsyncedFile> drafts) {
-    Optional<Runnable> recording =
-        attemptRecorder.map(
-            recorder ->
-                () ->
-                    drafts.forEach(
-                        draft -> recorder.accept(draft.disk().folder(), draft.id().attempt())));
-    Stream<Runnable> furtherSyncs =
-        drafts.stream().skip(1).map(draft -> () -> syncAndRename(draft));
     CompletableFuture<?>[] others =
-        Stream.concat(recording.stream(), furtherSyncs)
-            .map(work -> CompletableFuture.runAsync(work, syncThreads))
+        drafts.stream()
+            .skip(1)
+            .map(draft -> CompletableFuture.runAsync(() -> syncAndRename(draft), syncThreads))
             .toArray(CompletableFuture<?>[]::new);
     var first = CompletableFuture.runAsync(() -> syncAndRename(drafts.getFirst()), Runnable::run);
     try {
@@ -474,7 +468,12 @@ public final class LocalDataFileStore implements DataFileSink {
   }
 
   private Path folderOn(Disk disk) {
-    return disk.folder().resolve(folderName);
+    return folderIn(disk.folder());
+  }
+
+  /** Where the files are on the disk that has this folder. */
+  public Path folderIn(Path diskFolder) {
+    return diskFolder.resolve(folderName);
   }
 
   private Path pathOn(Disk disk, FileId id) {

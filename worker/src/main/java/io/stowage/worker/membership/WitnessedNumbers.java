@@ -1,5 +1,6 @@
 package io.stowage.worker.membership;
 
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
@@ -49,15 +50,20 @@ public final class WitnessedNumbers {
     }
   }
 
-  /** Returns once the attempt of a file is as durable as the file on this disk will be. */
-  public void noteFile(Path disk, long attempt) {
+  /** From now on, the attempt of each file in the store is as durable as the file. */
+  public void follow(LocalDataFileStore store) {
+    joined.witnessedByFolder().forEach((disk, mark) -> mark.recoverFrom(store.folderIn(disk)));
+    store.beforeSyncingNames((disk, attempt) -> noteFile(disk, store.folderIn(disk), attempt));
+  }
+
+  private void noteFile(Path disk, Path files, long attempt) {
     HighWaterMarkFile mark = joined.witnessedByFolder().get(disk);
     if (mark != null) {
       unverified.add(attempt);
       if (unverified.size() > MOST_UNVERIFIED) {
         unverified.pollFirst();
       }
-      mark.raiseDurablyTo(attempt);
+      mark.raiseWithNextSyncOf(files, attempt);
     }
   }
 

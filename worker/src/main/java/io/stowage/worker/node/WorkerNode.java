@@ -93,7 +93,7 @@ public final class WorkerNode implements AutoCloseable {
             Thread.ofPlatform().daemon(false));
     membershipService.whenAnswered(status -> pace.answered(status.slowWorkers().contains(id)));
     cordon = new WorkerCordon(membershipService, worker::isNeeded);
-    worker.store().whileSyncing(membershipService.witnessed()::noteFile);
+    membershipService.witnessed().follow(worker.store());
     NodeAddress bound =
         transport.serve(
             config.listen(),

@@ -1,5 +1,7 @@
 package io.stowage.worker.membership;
 
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+import io.stowage.model.metric.WorkCounter;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
@@ -137,18 +139,39 @@ class WorkerMembershipStateMachineTest {
   void presentsTheAttemptsOfFilesThatItHasStoredButNotOfThoseThatItFinds() throws IOException {
     LocalDataFileStore store = LocalDataFileStore.in(folder);
     WorkerMembershipStateMachine membership = steward(inventoryOf(store));
-    store.whileSyncing(lives.getLast()::noteFile);
+    lives.getLast().follow(store);
     follow(membership, FIRST, CURRENT);
-    for (FileId file : List.of(new FileId(40, 0, 0), new FileId(50, 0, 0))) {
-      store.create(file).complete();
-      store.sync(List.of(file));
-    }
+    storeFile(store, 40);
+    storeFile(store, 50);
     Files.createFile(store.pathOf(new FileId(60, 0, 0)));
 
     follow(membership, SILENCE);
     assertThat(presented.getLast()).isEqualTo(List.of(40L, 50L));
     follow(steward(inventoryOf(store)), SILENCE);
     assertThat(presented.getLast()).isEqualTo(List.of(50L));
+  }
+
+  @Test
+  void anAttemptOutlastsAPowerCutThatUndoesEveryUnsyncedWriteOfTheMark() throws IOException {
+    LocalDataFileStore store = LocalDataFileStore.in(folder);
+    follow(steward(inventoryOf(store)), FIRST, CURRENT);
+    lives.getLast().follow(store);
+    storeFile(store, 40);
+    byte[] onDisk = Files.readAllBytes(folder.resolve("witnessed"));
+    long syncs = WorkCounter.SYNCS.total();
+    storeFile(store, 50);
+    assumeTrue(WorkCounter.SYNCS.total() == syncs + 2, "the mark had no sync of its own");
+
+    Files.write(folder.resolve("witnessed"), onDisk);
+    var restarted = new WitnessedNumbers(JoinedCatalogIdentityFile.in(folder, new UUID(0, 0)));
+    restarted.follow(store);
+
+    assertThat(restarted.toPresent()).containsExactly(50L);
+  }
+
+  private static void storeFile(LocalDataFileStore store, long attempt) {
+    store.create(new FileId(attempt, 0, 0)).complete();
+    store.sync(List.of(new FileId(attempt, 0, 0)));
   }
 
   @Test

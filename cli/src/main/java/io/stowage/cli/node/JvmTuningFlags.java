@@ -7,19 +7,17 @@ import java.util.stream.Stream;
  * Chooses the JIT compiler and garbage collector flags of a node's JVM. journal/warm-up.md has the
  * measurements.
  */
-record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
-  /**
-   * A coordinator or a catalog member with this many cores serves a large cluster, and has one to
-   * spare for the optimizing compiler.
-   */
+record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean training) {
+  /** A coordinator with this many cores has one to spare for the optimizing compiler. */
+  private static final int CORES_OF_A_BUSY_COORDINATOR = 4;
+
+  /** A catalog member with this many serves a large cluster. */
   private static final int CORES_IN_A_LARGE_CLUSTER = 8;
 
-  // The optimizing compiler planned hard jobs in 21 ms against 234, though the slower run was
-  // barely warm, profiled and on shared cores. It is off for small nodes because it
-  // costs more than it saves there: a follower took 20.0 CPU seconds with it, and 11.0 without it
-  // and with the serial collector. Turn it on for a large cluster, with
-  // STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See journal/warm-up.md and
-  // journal/control-plane.md.
+  // The optimizing compiler takes a third off a coordinator's time, after about 20 CPU seconds of
+  // compiling. It is off for small nodes, which have no core to compile on, and for the catalog of a
+  // small cluster, where it had gained nothing after 1,000 jobs. Turn it on for nodes that run for
+  // weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See journal/fixed-cost-of-a-job.md.
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
@@ -92,11 +90,14 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private List<String> compilers() {
     return switch (role) {
+      case COORDINATOR ->
+          training || (cores >= CORES_OF_A_BUSY_COORDINATOR && !budget.isSmall())
+              ? MODEST_INLINING
+              : QUICK_COMPILER_EARLY;
       // AOTReplayTraining warms a node up from its cache's profiles, without which a worker cost 6%
-      // more; a coordinator's gain was not measured. It is off because those profiles would keep
-      // each method with the quick compiler. Turn it on if coordinators are ever trained with both.
-      // See journal/warm-up.md.
-      case CATALOG, COORDINATOR ->
+      // more. It is off because the catalog is trained with the quick compiler, with which those
+      // profiles would keep each method. Turn it on if that changes. See journal/warm-up.md.
+      case CATALOG ->
           cores < CORES_IN_A_LARGE_CLUSTER
               ? QUICK_COMPILER_EARLY
               : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))

@@ -55,7 +55,7 @@ public record NodeJvmCommandLine(Path java, Path build) {
       command.add("-XX:-UseCompressedOops");
     }
     command.addAll(cacheFlags(node, widePointers));
-    command.addAll(new JvmTuningFlags(node.role(), node.cores(), budget).flags());
+    command.addAll(new JvmTuningFlags(node.role(), node.cores(), budget, isTraining()).flags());
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
     Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
     command.add(NodeMain.class.getName());
@@ -71,10 +71,13 @@ public record NodeJvmCommandLine(Path java, Path build) {
   private List<String> cacheFlags(NodeLaunchSpec node, boolean widePointers) {
     Path cache = build.resolve(node.role() + (widePointers ? "-large.aot" : ".aot"));
     if (isTraining() && (widePointers || node.name().equals(node.role() + "-0"))) {
-      // The training is short. Lower thresholds let it find all the methods that a night makes hot.
-      String thresholds =
-          "-XX:CompileThresholdScaling=" + (node.role() == NodeRole.WORKER ? 0.2 : 1);
-      return List.of("-XX:AOTCacheOutput=" + cache, thresholds);
+      // The training is short. Lower thresholds let it find all the methods that a night makes hot,
+      // and they must not rise while the compilers are behind.
+      return List.of(
+          "-XX:AOTCacheOutput=" + cache,
+          "-XX:CompileThresholdScaling=0.2",
+          "-XX:Tier3DelayOn=100000",
+          "-XX:Tier4LoadFeedback=100000");
     }
     return Files.exists(cache) ? List.of("-XX:AOTCache=" + cache) : List.of();
   }
@@ -105,7 +108,7 @@ public record NodeJvmCommandLine(Path java, Path build) {
   private static boolean isTraining() {
     // On, stowage.training writes the cache, with which a worker's first 40 jobs took 16.9 CPU
     // seconds against 22.5. It is off because nodes should read the cache that was built. Only
-    // scripts/assemble should turn it on. See journal/warm-up.md.
+    // scripts/train should turn it on. See journal/warm-up.md.
     return Boolean.getBoolean("stowage.training");
   }
 }

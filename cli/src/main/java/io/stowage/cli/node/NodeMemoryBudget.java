@@ -15,7 +15,7 @@ public record NodeMemoryBudget(MemorySize process) {
    * A process with less memory than this is taken to be one of many on its machine, and is tuned
    * for a small footprint.
    */
-  private static final MemorySize SMALL_PROCESS_LIMIT = new MemorySize(512);
+  static final MemorySize SMALL_PROCESS_LIMIT = new MemorySize(512);
 
   /** What a small, busy worker was measured to need beside its heap. Larger ones need more. */
   private static final long FIXED_MEGABYTES = 100;

@@ -25,6 +25,13 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets)
       throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(WorkerNodeRunner::uncaught);
+    if (new NodeMemoryBudget(node.memory()).isSmall()) {
+      System.getLogger(WorkerNodeRunner.class.getName())
+          .log(
+              System.Logger.Level.WARNING,
+              "with %s of memory this worker has no room for the optimizing compiler, and its tasks take two to three times as long; give it at least %s"
+                  .formatted(node.memory(), NodeMemoryBudget.SMALL_PROCESS_LIMIT));
+    }
     return new WorkerNodeRunner(
         WorkerNode.start(
             new WorkerConfig(

@@ -20,10 +20,15 @@ import java.util.stream.Stream;
  * when it exits.
  */
 public final class AotCacheTrainingRun {
-  private static final Duration TIMEOUT = Duration.ofMinutes(4);
+  private static final Duration TIMEOUT = Duration.ofMinutes(6);
 
-  /** In a single round, the code that runs once for each task or file is not compiled. */
-  private static final int ROUNDS = 3;
+  /** The first rounds make the kernels hot. */
+  private static final int LARGE_ROUNDS = 3;
+
+  /** The code that runs once for each job, task or file needs hundreds of jobs, but few rows. */
+  private static final int SMALL_ROUNDS = 10;
+
+  private static final int SHRINKING = 50;
 
   private final Path scratch;
 
@@ -54,12 +59,18 @@ public final class AotCacheTrainingRun {
   private void runWorkload() {
     stowage("up", "--catalogs=1", "--workers=2", "--worker-cores=2", "--worker-memory=1g");
     stowage("status", "--json");
-    stowage("run", script("tables.sql"));
+    String tables = script("tables.sql");
+    stowage("run", tables, "--param=shrinking=1");
     stowage("export", "members", "--to=" + scratch);
     stowage("import", "imported", scratch.resolve("members.parquet").toString());
     stowage("import", "sample", script("sample.csv"));
     String jobs = script("jobs.sql");
-    for (int round = 0; round < ROUNDS; round++) {
+    for (int round = 0; round < LARGE_ROUNDS; round++) {
+      stowage("run", jobs);
+    }
+    stowage("run", tables, "--param=shrinking=" + SHRINKING);
+    stowage("sql", "-c", "CREATE OR REPLACE TABLE imported AS SELECT * FROM members");
+    for (int round = 0; round < SMALL_ROUNDS; round++) {
       stowage("run", jobs);
     }
     stowage("sql", "-c", "SELECT * FROM system.jobs", "-c", "DROP TABLE imported");

@@ -1,6 +1,5 @@
 package io.stowage.bench;
 
-import java.util.Map;
 import com.google.common.io.Closer;
 import io.stowage.bench.comparison.ComparedSystem;
 import io.stowage.bench.comparison.RunningSystemUnderTest;
@@ -35,6 +34,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -64,7 +64,7 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
       ClusterNetworkLinks links,
       List<ProcessHandle> nodes,
       Supplier<OptionalDouble> workersCpuSeconds,
- Supplier<Map<String, Long>> workCounts) {}
+      Supplier<Map<String, Long>> workCounts) {}
 
   SystemsUnderTestLauncher(BenchmarkOptions options, String name, Workload workload) {
     this.options = options;
@@ -141,7 +141,7 @@ final class SystemsUnderTestLauncher implements AutoCloseable {
         stowage,
         cluster().links(),
         cluster().workersCpuSeconds(),
-cluster().workCounts(),
+        cluster().workCounts(),
         cluster().nodes(),
         new ThirdCopyWaiter(stowage, Duration.ofSeconds(clusterOptions.copiesWait), progress));
   }
@@ -171,7 +171,7 @@ cluster().workCounts(),
         new RemoteClusterLinks(Optional.ofNullable(clusterOptions.linkMbit), metrics),
         List.of(),
         () -> metrics.map(WorkerMetricsScraper::cpuSeconds).orElse(OptionalDouble.empty()),
- () -> metrics.map(WorkerMetricsScraper::workCounts).orElse(Map.of()));
+        () -> metrics.map(WorkerMetricsScraper::workCounts).orElse(Map.of()));
   }
 
   private static List<String> workerAddresses(List<URI> urls, int port) throws SQLException {
@@ -222,7 +222,7 @@ cluster().workCounts(),
         links,
         status.processes(_ -> true),
         cpuSeconds(status.processes(node -> node.role().equals("worker"))),
- workCounts(local));
+        workCounts(local));
   }
 
   /** A cluster with a worker that is down can still be measured, but is not counted. */

@@ -1,12 +1,12 @@
 package io.stowage.bench.network;
 
 import io.stowage.model.metric.WorkCounter;
-import java.util.LinkedHashMap;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.Proxy;
 import java.net.URI;
 import java.net.URLConnection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;

@@ -1,6 +1,5 @@
 package io.stowage.bench.runner;
 
-import java.util.LinkedHashMap;
 import io.stowage.bench.network.ClusterNetworkLinks;
 import io.stowage.bench.systems.FinishedJobPoller;
 import io.stowage.bench.systems.JobCostMetric;
@@ -11,6 +10,7 @@ import io.stowage.bench.systems.ThirdCopyWaiter;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -152,7 +152,7 @@ public record ClusterUsageMeter(
                   / (cores * jobsSeconds),
           nodes.isEmpty() ? null : copiesEnded.nodesCpuSeconds() - start.nodesCpuSeconds(),
           nodes.isEmpty() ? null : Math.max(0, compilerSeconds),
- counted);
+          counted);
     }
 
     private @Nullable Double linkShare(double bytes, Sample until) {

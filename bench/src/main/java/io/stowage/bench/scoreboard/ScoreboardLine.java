@@ -16,9 +16,10 @@ record ScoreboardLine(
       " --workers=8 --worker-cores=4 --worker-memory=6g --layout-budget=0 --concurrency=16";
   private static final String SHARED_CORES =
       " --workers=48 --workers-per-core=2 --worker-memory=800m --every=20 --pause=10";
-  private static final String BESIDE_DUCKDB = " --contestants=aware,duckdb,duckdb_tables --rounds=1";
+  private static final String BESIDE_DUCKDB =
+      " --contestants=aware,duckdb,duckdb_tables --rounds=1";
   private static final String LARGE_JOBS =
- "night --scale=30 --jobs=40 --warmup=240 --workers=3 --worker-cores=10 --layout-budget=0 --concurrency=4";
+      "night --scale=30 --jobs=40 --warmup=240 --workers=3 --worker-cores=10 --layout-budget=0 --concurrency=4";
   private static final String ONE_CORE_EACH =
       "night --scale=0.5 --jobs=80 --warmup=120 --worker-cores=1 --worker-memory=600m --layout-budget=0 --own-network";
 
@@ -32,7 +33,11 @@ record ScoreboardLine(
               "night-10",
               ScoreboardRows::night,
               "night --scale=10 --jobs=80 --warmup=80" + ALL_CORES),
-          of("large-jobs", ScoreboardRows::largeJobs, LARGE_JOBS + " --worker-memory=12g", LARGE_JOBS + " --worker-memory=1g"),
+          of(
+              "large-jobs",
+              ScoreboardRows::largeJobs,
+              LARGE_JOBS + " --worker-memory=12g",
+              LARGE_JOBS + " --worker-memory=1g"),
           of(
               "tpcds",
               ScoreboardRows::tpcds,

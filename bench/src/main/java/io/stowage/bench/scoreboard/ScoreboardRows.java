@@ -33,7 +33,9 @@ final class ScoreboardRows {
     for (String rival : List.of("duckdb", "duckdb_tables")) {
       JsonNode theirs = reports.getFirst().at(ROUND + rival);
       figures
-          .add("over_" + rival, number(ours, "/jobs_per_hour") / number(theirs, "/report/jobs_per_hour"))
+          .add(
+              "over_" + rival,
+              number(ours, "/jobs_per_hour") / number(theirs, "/report/jobs_per_hour"))
           .add(rival + "_cpu_ms_per_job", 1e3 * number(theirs, "/cpu_seconds") / jobs(ours));
     }
     return figures;
@@ -84,17 +86,19 @@ final class ScoreboardRows {
   }
 
   private static NamedFigures rate(JsonNode report) {
-    NamedFigures figures = new NamedFigures()
-        .add("jobs_per_hour", number(report, "/jobs_per_hour"))
-        .add("cpu_ms_per_job", 1e3 * perJob(report, "cpu_seconds"))
-        .add("mb_per_job", perJob(report, "total_bytes") / 1e6)
-        .add(
-            "compilers_pct",
-            100 * perJob(report, "compiler_seconds") / perJob(report, "cpu_seconds"))
-        .add("cpu_ms_without_compilers", 1e3 * withoutCompilers(report));
+    NamedFigures figures =
+        new NamedFigures()
+            .add("jobs_per_hour", number(report, "/jobs_per_hour"))
+            .add("cpu_ms_per_job", 1e3 * perJob(report, "cpu_seconds"))
+            .add("mb_per_job", perJob(report, "total_bytes") / 1e6)
+            .add(
+                "compilers_pct",
+                100 * perJob(report, "compiler_seconds") / perJob(report, "cpu_seconds"))
+            .add("cpu_ms_without_compilers", 1e3 * withoutCompilers(report));
     report
         .at("/cluster/work_counts")
-        .forEachEntry((name, count) -> figures.add(name + "_per_job", count.asDouble() / jobs(report)));
+        .forEachEntry(
+            (name, count) -> figures.add(name + "_per_job", count.asDouble() / jobs(report)));
     return figures;
   }
 

@@ -12,8 +12,8 @@ import java.util.Map;
 
 /**
  * DuckDB in this process, which shows what the jobs cost with no network and at most one unsynced
- * copy of each output. Its tables are sorted as their layouts say, so that
- * scans can skip row groups.
+ * copy of each output. Its tables are sorted as their layouts say, so that scans can skip row
+ * groups.
  */
 public final class DuckDbSystemUnderTest implements SystemUnderTest {
   /**
@@ -51,8 +51,8 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
   private final DuckDbDatabase database;
 
   /** The {@code settings} are DuckDB's own, and replace those chosen here. */
-  public DuckDbSystemUnderTest(Storage storage, Path folder, int threads, Map<String, String> settings)
-      throws SQLException {
+  public DuckDbSystemUnderTest(
+      Storage storage, Path folder, int threads, Map<String, String> settings) throws SQLException {
     this.storage = storage;
     database = new DuckDbDatabase(folder, threads);
     Map<String, String> all = new HashMap<>(TUNED);
@@ -97,7 +97,8 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
 
   @Override
   public void drop(String table) throws SQLException, IOException {
-    database.execute("DROP %s IF EXISTS %s".formatted(storage == Storage.PARQUET ? "VIEW" : "TABLE", table));
+    database.execute(
+        "DROP %s IF EXISTS %s".formatted(storage == Storage.PARQUET ? "VIEW" : "TABLE", table));
     Files.deleteIfExists(file(table));
   }
 

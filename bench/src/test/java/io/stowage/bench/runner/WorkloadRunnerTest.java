@@ -39,7 +39,8 @@ final class WorkloadRunnerTest {
             job("c", "FROM b", "b"),
             job("d", "FROM absent"),
             job("e", "FROM good", "d"));
-    try (SystemUnderTest system = new DuckDbSystemUnderTest(DuckDbSystemUnderTest.Storage.PARQUET, folder, 1, Map.of());
+    try (SystemUnderTest system =
+            new DuckDbSystemUnderTest(DuckDbSystemUnderTest.Storage.PARQUET, folder, 1, Map.of());
         DuckDbAnswerChecker answers = new DuckDbAnswerChecker(tables, folder)) {
       WorkloadRunner runner = new WorkloadRunner(system, answers, 2, _ -> {});
       runner.load(tables);
@@ -144,7 +145,7 @@ final class WorkloadRunnerTest {
         null,
         null,
         null,
- Map.of());
+        Map.of());
   }
 
   private static ReportedJobCosts costs(double planningMs, double shuffled, double wire) {

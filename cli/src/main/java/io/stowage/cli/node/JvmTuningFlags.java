@@ -15,7 +15,8 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
   private static final int CORES_IN_A_LARGE_CLUSTER = 8;
 
   // The optimizing compiler takes a third off a coordinator's time, after about 20 CPU seconds of
-  // compiling. It is off for small nodes, which have no core to compile on, and for the catalog of a
+  // compiling. It is off for small nodes, which have no core to compile on, and for the catalog of
+  // a
   // small cluster, where it had gained nothing after 1,000 jobs. Turn it on for nodes that run for
   // weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See journal/fixed-cost-of-a-job.md.
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");

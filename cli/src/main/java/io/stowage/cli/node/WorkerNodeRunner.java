@@ -1,8 +1,8 @@
 package io.stowage.cli.node;
 
-import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.remote.CoordinatorDiscovery;
 import io.stowage.protocol.rpc.ClusterSecrets;

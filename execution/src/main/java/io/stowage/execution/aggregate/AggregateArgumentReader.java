@@ -1,7 +1,7 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Vector;

@@ -1,8 +1,8 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
+import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorBuilder;
@@ -12,7 +12,6 @@ import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -114,9 +114,11 @@ public final class RuntimeJoinFilter {
     }
 
     @Override
- public boolean dropsNulls() { return true; }
+    public boolean dropsNulls() {
+      return true;
+    }
 
- @Override
+    @Override
     public int narrow(Batch page, int[] rows, int tried) {
       int count = keys.select(mapping.apply(page.column(0)), rows, tried, rows);
       rowsTried += tried;

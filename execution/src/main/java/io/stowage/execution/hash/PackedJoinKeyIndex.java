@@ -2,8 +2,6 @@ package io.stowage.execution.hash;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.TextVector;
-import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;

@@ -1,10 +1,10 @@
 package io.stowage.execution.join;
 
-import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.CodeRange;
 import io.stowage.columns.vector.IntArrays;
+import io.stowage.columns.vector.RowBitmap;
 import io.stowage.columns.vector.VectorArena;
 import java.util.Arrays;
 

@@ -1,6 +1,5 @@
 package io.stowage.execution.task;
 
-import io.stowage.model.metric.WorkCounter;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
@@ -14,6 +13,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalOutput;
 import io.stowage.model.external.WrittenObject;
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PhysicalOperator;

@@ -1,15 +1,15 @@
 package io.stowage.protocol.origin;
 
-import java.nio.file.attribute.UserDefinedFileAttributeView;
-import io.stowage.model.metric.WorkCounter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.model.metric.WorkCounter;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserDefinedFileAttributeView;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.stowage.protocol.rpc;
 
-import io.stowage.model.metric.WorkCounter;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -8,6 +7,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.protocol.security.NodeAuthenticator;
 import java.time.Duration;
 import java.util.HashMap;

@@ -1,11 +1,11 @@
 package io.stowage.storage.read;
 
-import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.expr.FunctionCall;
 import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.List;
 import java.util.function.Function;

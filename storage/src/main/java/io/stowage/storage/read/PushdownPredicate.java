@@ -12,8 +12,8 @@ import java.util.function.Function;
 
 /**
  * A predicate that a scan evaluates before it decodes the columns that the predicate does not need.
- * Each conjunct of a scan's filter is one, and a running task may add runtime filters.
- * Only the former may fail, and so only they keep their order.
+ * Each conjunct of a scan's filter is one, and a running task may add runtime filters. Only the
+ * former may fail, and so only they keep their order.
  */
 public interface PushdownPredicate {
   /** The conjuncts of a filter and then further predicates, in the order of their evaluation. */

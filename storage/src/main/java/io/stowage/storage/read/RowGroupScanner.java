@@ -1,7 +1,7 @@
 package io.stowage.storage.read;
 
-import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Column;

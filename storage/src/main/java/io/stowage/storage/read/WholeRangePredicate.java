@@ -72,9 +72,11 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
   }
 
   @Override
- public boolean dropsNulls() { return true; }
+  public boolean dropsNulls() {
+    return true;
+  }
 
- @Override
+  @Override
   public int narrow(Batch page, int[] rows, int count) {
     LongVector values = (LongVector) page.column(0);
     long from = Math.max(least, values.min());

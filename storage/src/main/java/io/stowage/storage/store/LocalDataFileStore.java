@@ -1,7 +1,7 @@
 package io.stowage.storage.store;
 
-import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.disk.Disk;
@@ -216,7 +216,9 @@ public final class LocalDataFileStore implements DataFileSink {
     }
   }
 
-  /** Tells the recorder of each file's disk folder and attempt, before the file's name is synced. */
+  /**
+   * Tells the recorder of each file's disk folder and attempt, before the file's name is synced.
+   */
   public void beforeSyncingNames(ObjLongConsumer<Path> recorder) {
     attemptRecorder = recorder;
   }
@@ -234,7 +236,8 @@ public final class LocalDataFileStore implements DataFileSink {
     }
     if (!drafts.isEmpty()) {
       try {
-        drafts.forEach(draft -> attemptRecorder.accept(draft.disk().folder(), draft.id().attempt()));
+        drafts.forEach(
+            draft -> attemptRecorder.accept(draft.disk().folder(), draft.id().attempt()));
         syncAndRenameAll(drafts);
         syncNamesOf(drafts);
       } catch (StowageException e) {

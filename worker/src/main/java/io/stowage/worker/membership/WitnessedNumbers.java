@@ -1,9 +1,9 @@
 package io.stowage.worker.membership;
 
-import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import io.stowage.storage.store.LocalDataFileStore;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;

@@ -1,12 +1,12 @@
 package io.stowage.worker.membership;
 
-import static org.junit.jupiter.api.Assumptions.assumeTrue;
-import io.stowage.model.metric.WorkCounter;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;

@@ -30,6 +30,7 @@ record CatalogReaderRule(RecordedNight night, int job, IntPredicate runs) {
           "system.pool_users",
           "system.pools",
           "system.repairs",
+          "system.stages",
           "system.users",
           "system.worker_load");
 

@@ -69,7 +69,7 @@ final class JobMonitor implements WatchedJob {
 
   @Override
   public Optional<PlanReport> plan() {
-    return metrics.latestRun().map(PlanProgress::report);
+    return metrics.latestRun().map(run -> run.report().with(metrics.timeline().stages()));
   }
 
   @Override

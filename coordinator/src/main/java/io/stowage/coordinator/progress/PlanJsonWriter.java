@@ -1,6 +1,6 @@
 package io.stowage.coordinator.progress;
 
-import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
@@ -29,7 +29,7 @@ import java.util.Optional;
  * parsers limit nesting.
  */
 final class PlanJsonWriter {
-  private static final JsonFactory JSON = new JsonFactory();
+  static final ObjectMapper JSON = new ObjectMapper();
 
   private final JobPlan plan;
   private final PlanExplanation explanation;
@@ -46,7 +46,7 @@ final class PlanJsonWriter {
     this.actuals = actuals;
   }
 
-  String write(List<String> transformations, Optional<PlanReport.Totals> totals) {
+  String write(List<String> transformations, Optional<PlanReport.Totals> totals, List<StageTimes> stages) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json = JSON.createGenerator(text)) {
       json.writeStartObject();
@@ -66,6 +66,9 @@ final class PlanJsonWriter {
         json.writeNumberField("scanned_rows", counters.scannedRows());
         json.writeNumberField("sorted_rows", counters.sortedRows());
         json.writeNumberField("spilled_bytes", counters.spilledBytes());
+      }
+      if (!stages.isEmpty()) {
+        json.writePOJOField(StageTimes.FIELD, stages);
       }
       json.writeEndObject();
     } catch (IOException e) {

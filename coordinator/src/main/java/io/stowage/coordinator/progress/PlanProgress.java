@@ -131,6 +131,6 @@ public final class PlanProgress implements DispatchListener {
         tables,
         new IdentityHashMap<>(actuals),
         Optional.empty(),
-        Optional.of(new PlanReport.Totals(counters(), naiveBytes, gaveUpTransformations)));
+        Optional.of(new PlanReport.Totals(counters(), naiveBytes, gaveUpTransformations)), List.of());
   }
 }

@@ -25,6 +25,7 @@ public final class PlanReport {
   private final IdentityHashMap<PhysicalPlan, OperatorActuals> actuals;
   private final Optional<CheckedPlan> firstPlan;
   private final Optional<Totals> totals;
+  private final List<StageTimes> stages;
 
   /** {@code actuals} is keyed by identity. There are no totals for a plan that was not run. */
   PlanReport(
@@ -32,7 +33,9 @@ public final class PlanReport {
       TableLookup tables,
       IdentityHashMap<PhysicalPlan, OperatorActuals> actuals,
       Optional<CheckedPlan> firstPlan,
-      Optional<Totals> totals) {
+      Optional<Totals> totals,
+      List<StageTimes> stages) {
+    this.stages = stages;
     this.plan = plan;
     this.tables = tables;
     this.actuals = actuals;
@@ -43,14 +46,19 @@ public final class PlanReport {
   /** The report of a plan that is not run. */
   public static PlanReport estimated(CheckedPlan checked, TableLookup tables) {
     return new PlanReport(
-        checked.plan(), tables, new IdentityHashMap<>(), Optional.of(checked), Optional.empty());
+        checked.plan(), tables, new IdentityHashMap<>(), Optional.of(checked), Optional.empty(), List.of());
   }
 
   /** The same, with what is known only from the planning of the statement. */
   public PlanReport plannedAs(CheckedPlan checked, TableLookup allTables) {
     CheckedPlan ran =
         totals.filter(Totals::gaveUpTransformations).flatMap(_ -> checked.plain()).orElse(checked);
-    return new PlanReport(plan, allTables, actuals, Optional.of(ran), totals);
+    return new PlanReport(plan, allTables, actuals, Optional.of(ran), totals, stages);
+  }
+
+  /** The same, with the times of its job's stages. */
+  public PlanReport with(List<StageTimes> times) {
+    return new PlanReport(plan, tables, actuals, firstPlan, totals, times);
   }
 
   public long operators() {
@@ -71,7 +79,7 @@ public final class PlanReport {
   }
 
   private String json(PlanExplanation explanation) {
-    return new PlanJsonWriter(plan, explanation, actuals).write(transformations(), totals);
+    return new PlanJsonWriter(plan, explanation, actuals).write(transformations(), totals, stages);
   }
 
   /** For a place that the erasure of rows does not reach. */

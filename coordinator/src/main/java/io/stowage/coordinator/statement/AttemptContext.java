@@ -102,8 +102,8 @@ public final class AttemptContext implements AutoCloseable {
     this.holders =
         new LaterHolders(
             inputs.values(), files -> catalog.call(new CatalogQuery.FindHolders(files)));
-    this.engine = engine;
-    this.execution = engine.open(attempt);
+    this.engine = number -> metrics.timeline().watching(engine.open(number));
+    this.execution = this.engine.open(attempt);
     this.topologies = topologies;
     this.topologyAtStart = topologies.get();
     this.requests = requests;

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.coordinator.progress.JobTimeline;
 import com.google.common.base.Ascii;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
@@ -34,6 +35,7 @@ public final class JobMetricsCollector {
   private final long arrivedAt;
   private final Duration parsing;
   private final Consumer<String> log;
+  private final JobTimeline timeline;
   private @Nullable PlanProgress latestRun;
 
   /** Whether the figures of the latest run are not yet among {@link #runs}. */
@@ -73,6 +75,11 @@ public final class JobMetricsCollector {
     this.parsing = parsing;
     this.nanoClock = nanoClock;
     this.arrivedAt = nanoClock.getAsLong();
+    this.timeline = new JobTimeline(nanoClock);
+  }
+
+  public JobTimeline timeline() {
+    return timeline;
   }
 
   public synchronized void admitted() {

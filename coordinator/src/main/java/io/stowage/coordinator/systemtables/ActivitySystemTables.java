@@ -91,7 +91,7 @@ final class ActivitySystemTables {
 
   private ActivitySystemTables() {}
 
-  private static Stream<PlanRow> plans(SystemTableSources sources, SystemTablePushdown pushdown) {
+  static Stream<PlanRow> plans(SystemTableSources sources, SystemTablePushdown pushdown) {
     ClusterActivity activity = sources.activity();
     Set<CoordinatorId> silent = new HashSet<>();
     return pushdown

@@ -31,6 +31,7 @@ public final class SystemTableScanInliner {
               ClusterSystemTables.PARTITIONS,
               ClusterSystemTables.NODES,
               ActivitySystemTables.PLANS,
+              StagesSystemTable.TABLE,
               ActivitySystemTables.REPAIRS,
               ActivitySystemTables.WORKER_LOAD,
               ActivitySystemTables.LOAD_HISTORY,

@@ -116,6 +116,8 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
     assertThat(eve.run("SELECT sql_text FROM system.jobs")).contains(BY_V);
     assertThat(eve.run(plan)).isEmpty();
     assertThat(eve.run("SELECT job_id FROM system.plans")).isEmpty();
+    assertThat(eve.run("SELECT job_id FROM system.stages")).isEmpty();
+    assertThat(bob.run("SELECT job_id FROM system.stages WHERE tasks_cpu_ms > 0")).isNotEmpty();
 
     bob.run("GRANT SELECT ON ALL TABLES TO eve");
     assertThat(eve.run(plan)).isEqualTo(client.run(plan));
@@ -183,6 +185,11 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
           json(client.run("SELECT plan FROM system.plans ORDER BY job_id DESC LIMIT 1"));
       assertThat(operator(plan, "Scan").has("actual_rows")).isTrue();
       assertThat(operator(plan, "Window").has("actual_rows")).isFalse();
+      assertThat(
+              client.run(
+                  "SELECT kind, state, last_worker IS NOT NULL, last_task IS NOT NULL, last_cause IS NULL FROM system.stages WHERE job_id = %s ORDER BY started_ms"
+                      .formatted(client.lastJob("id"))))
+          .isEqualTo("scan|ended|t|t|f\nexchange|running|t|t|t");
 
       for (int i = 0; i < places; i++) {
         jobs.add(cluster.connect().start(BY_V));

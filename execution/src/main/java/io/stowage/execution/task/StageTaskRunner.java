@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.model.stage.TaskTimes;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
@@ -124,7 +125,8 @@ public final class StageTaskRunner implements CloseableResource {
               output.written().summaries(),
               metrics.timer().work(),
               output.objects(),
-              output.scales());
+              output.scales(),
+ TaskTimes.ZERO);
       return new TaskResult(report, files);
     }
   }

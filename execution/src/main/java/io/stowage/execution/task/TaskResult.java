@@ -30,6 +30,7 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
         report.summaries(),
         report.work(),
         report.objects(),
-        report.scales());
+        report.scales(),
+ report.times());
   }
 }

@@ -43,6 +43,7 @@ public final class WebConsoleServer implements AutoCloseable {
           Map.entry("/uplot.css", UPLOT + "uPlot.min.css"),
           Map.entry("/nights.js", "nights.js"),
           Map.entry("/plan.js", "plan.js"),
+          Map.entry("/stages.js", "stages.js"),
           Map.entry("/d3.js", "/META-INF/resources/webjars/d3/7.9.0/dist/d3.min.js"));
 
   private static final Map<String, String> CONTENT_TYPES =

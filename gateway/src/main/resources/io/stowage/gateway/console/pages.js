@@ -3,6 +3,7 @@
 import { query } from './api.js';
 import { nightGraph, nightList } from './nights.js';
 import { planGraph } from './plan.js';
+import { stageList } from './stages.js';
 import {
   badge, barChart, bytes, card, choices, code, count, dateOf, duration, element, facts, heading, link, list, meter, note,
   pair, tiles, time,
@@ -187,6 +188,7 @@ async function job(id, act) {
     card('Statement', element('pre', {}, sql),
       KEPT_CHARS.includes(sql.length) && note(`Anything after the first ${count(sql.length)} characters was not kept.`)),
     ...(plan ? [planTiles(found, plan)] : []),
+    ...(plan?.stages ? [card('Stages', stageList(plan.stages))] : []),
     card('Plan', plan ? await planGraph(plan) : note(NO_PLAN)),
     // The class tells the console to stop refreshing. A write that is done may still be rolled back.
     element('div', { className: isUnfinished(found) || (state === 'done' && found.target !== null) ? '' : 'final' },

@@ -33,7 +33,8 @@ public record TaskReport(
     List<WrittenFieldStatistics> summaries,
     List<OperatorWork> work,
     List<WrittenObject> objects,
-    Map<Integer, ScaleRange> scales) {
+    Map<Integer, ScaleRange> scales,
+    TaskTimes times) {
   public TaskReport {
     nodes = OperatorOutputSizes.copyOf(nodes);
     sample = List.copyOf(sample);
@@ -63,7 +64,8 @@ public record TaskReport(
         summaries,
         List.of(),
         List.of(),
-        Map.of());
+        Map.of(),
+        TaskTimes.ZERO);
   }
 
   /** Adds what was done outside the operators. The root is charged for what that spilled. */
@@ -86,7 +88,12 @@ public record TaskReport(
         summaries,
         charged,
         objects,
-        scales);
+        scales,
+        times);
+  }
+
+  public TaskReport timed(TaskTimes measured) {
+    return new TaskReport(task, nodes, counters, fingerprint, sample, files, summaries, work, objects, scales, measured);
   }
 
   /** All that the task produced. */

@@ -3,6 +3,7 @@ package io.stowage.protocol.wire;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import io.stowage.model.stage.TaskTimes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.model.error.SqlState;
@@ -91,6 +92,7 @@ public final class TaskOutcomeCodec {
             .addAllNodeNumbers(nodes.numbers())
             .addAllNodes(each(nodes.numbers(), node -> ValueMessageCodec.encode(nodes.get(node))))
             .setCounters(encode(report.counters()))
+            .setTimes(encode(report.times()))
             .setFingerprint(report.fingerprint())
             .addAllObjects(each(report.objects(), ExternalMessageCodec::encode))
             .addAllSample(each(report.sample(), ExpressionEncoder::row))
@@ -152,7 +154,23 @@ public final class TaskOutcomeCodec {
             .collect(
                 Collectors.toMap(
                     Map.Entry::getKey,
-                    it -> new ScaleRange(it.getValue().getFewest(), it.getValue().getMost()))));
+                    it -> new ScaleRange(it.getValue().getFewest(), it.getValue().getMost()))),
+        decode(message.getTimes()));
+  }
+
+  private static StageProto.TaskTimes encode(TaskTimes times) {
+    return StageProto.TaskTimes.newBuilder()
+        .setInput(times.input())
+        .setQueue(times.queue())
+        .setCpu(times.cpu())
+        .setStalled(times.stalled())
+        .setDisk(times.disk())
+        .setCopy(times.copy())
+        .build();
+  }
+
+  private static TaskTimes decode(StageProto.TaskTimes message) {
+    return new TaskTimes(message.getInput(), message.getQueue(), message.getCpu(), message.getStalled(), message.getDisk(), message.getCopy());
   }
 
   static StageProto.TaskCounters encode(TaskCounters counters) {

@@ -61,10 +61,10 @@ final class WorkerStageExecution {
 
   /** A task that has finished computing, and whose files are being replicated. */
   private record Computed(
-      TaskResult result, CompletableFuture<OutputFileReplicator.DurableFiles> durable) {
+      TaskResult result, CompletableFuture<OutputFileReplicator.DurableFiles> durable, TaskStopwatch watch) {
     CompletableFuture<TaskOutcome> outcome() {
       return durable.thenApply(
-          safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes())));
+          safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes()).timed(watch.stop())));
     }
   }
 
@@ -96,23 +96,7 @@ final class WorkerStageExecution {
   CompletableFuture<List<TaskOutcome>> start() {
     JobShare share = attempt.shareOf(stage.tempQuota().user(), stage.scheduling());
     inputs.startDownloads();
-    List<CompletableFuture<Computed>> computed =
-        tasks.stream()
-            .map(
-                task ->
-                    services
-                        .awaitedTransfers()
-                        .add(inputs.arrival(task))
-                        .thenCompose(
-                            _ ->
-                                services
-                                    .scheduler()
-                                    .submit(
-                                        share,
-                                        cancellation,
-                                        checkpoint -> compute(task, checkpoint)))
-                        .thenApply(this::replicate))
-            .toList();
+    List<CompletableFuture<Computed>> computed = tasks.stream().map(task -> start(task, share)).toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
             .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))
@@ -129,6 +113,21 @@ final class WorkerStageExecution {
               inputs.stopDownloads();
             });
     return attempt.watch(result);
+  }
+
+  private CompletableFuture<Computed> start(Task task, JobShare share) {
+    TaskStopwatch watch = new TaskStopwatch();
+    return services
+        .awaitedTransfers()
+        .add(inputs.arrival(task))
+        .thenCompose(
+            _ -> {
+              watch.inputArrived();
+              return services
+                  .scheduler()
+                  .submit(share, cancellation, checkpoint -> watch.computing(checkpoint, () -> compute(task, checkpoint)));
+            })
+        .thenApply(run -> replicate(run, watch));
   }
 
   boolean has(long attemptNumber, List<Integer> ids) {
@@ -231,10 +230,10 @@ final class WorkerStageExecution {
   }
 
   /** A task's processor time is known only once its work has returned to the scheduler. */
-  private Computed replicate(Run run) {
+  private Computed replicate(Run run, TaskStopwatch watch) {
     return new Computed(
         new TaskResult(run.result().report().plus(attempt.takeUsage()), run.result().written()),
-        services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())));
+        services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())), watch);
   }
 
   /**

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.coordinator.activity.WatchedJob;
-import io.stowage.coordinator.progress.PlanProgress;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;

@@ -1,24 +1,24 @@
 package io.stowage.coordinator.progress;
 
-import java.util.function.Consumer;
-import java.util.Objects;
 import com.google.common.collect.MapMaker;
 import io.stowage.coordinator.engine.ForwardingAttemptExecution;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
-import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.TaskOutcome;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * Records when each of a job's stages ran, and what its workers waited for. It watches the calls
- * to the workers, and so knows nothing of how they are scheduled. Safe for many threads.
+ * Records when each of a job's stages ran, and what its workers waited for. It watches the calls to
+ * the workers, and so knows nothing of how they are scheduled. Safe for many threads.
  */
 public final class JobTimeline {
   /** A recursive query can have many thousands, of which the latest are kept. */

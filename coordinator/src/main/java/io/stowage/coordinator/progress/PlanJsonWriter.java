@@ -1,7 +1,7 @@
 package io.stowage.coordinator.progress;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Ints;
 import io.stowage.model.plan.JobPlan;
@@ -46,7 +46,8 @@ final class PlanJsonWriter {
     this.actuals = actuals;
   }
 
-  String write(List<String> transformations, Optional<PlanReport.Totals> totals, List<StageTimes> stages) {
+  String write(
+      List<String> transformations, Optional<PlanReport.Totals> totals, List<StageTimes> stages) {
     StringWriter text = new StringWriter();
     try (JsonGenerator json = JSON.createGenerator(text)) {
       json.writeStartObject();

@@ -131,6 +131,7 @@ public final class PlanProgress implements DispatchListener {
         tables,
         new IdentityHashMap<>(actuals),
         Optional.empty(),
-        Optional.of(new PlanReport.Totals(counters(), naiveBytes, gaveUpTransformations)), List.of());
+        Optional.of(new PlanReport.Totals(counters(), naiveBytes, gaveUpTransformations)),
+        List.of());
   }
 }

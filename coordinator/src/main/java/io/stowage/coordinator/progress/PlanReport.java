@@ -46,7 +46,12 @@ public final class PlanReport {
   /** The report of a plan that is not run. */
   public static PlanReport estimated(CheckedPlan checked, TableLookup tables) {
     return new PlanReport(
-        checked.plan(), tables, new IdentityHashMap<>(), Optional.of(checked), Optional.empty(), List.of());
+        checked.plan(),
+        tables,
+        new IdentityHashMap<>(),
+        Optional.of(checked),
+        Optional.empty(),
+        List.of());
   }
 
   /** The same, with what is known only from the planning of the statement. */

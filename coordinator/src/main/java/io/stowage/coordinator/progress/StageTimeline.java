@@ -1,15 +1,14 @@
 package io.stowage.coordinator.progress;
 
-import org.jspecify.annotations.Nullable;
-import java.util.EnumMap;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
-import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.stage.TaskTimes;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.TaskOutcome;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -18,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The calls of one stage. All times are microseconds since the job arrived. For one thread. */
 final class StageTimeline {
@@ -76,7 +76,11 @@ final class StageTimeline {
     reports.stream()
         .map(TaskReport::times)
         .max(Comparator.comparingLong(TaskTimes::total))
-        .ifPresent(longest -> finishes.put(call.worker(), new Finish(call, now, partsUntil(now, call, longest, earlier), work)));
+        .ifPresent(
+            longest ->
+                finishes.put(
+                    call.worker(),
+                    new Finish(call, now, partsUntil(now, call, longest, earlier), work)));
   }
 
   /** What of a call lay before the worker's earlier answer has been counted with that one. */

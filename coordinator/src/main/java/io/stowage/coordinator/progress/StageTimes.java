@@ -1,12 +1,12 @@
 package io.stowage.coordinator.progress;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import java.io.UncheckedIOException;
-import java.util.List;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.annotation.JsonNaming;
+import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +43,9 @@ public record StageTimes(
   public static List<StageTimes> in(String plan) {
     try {
       JsonNode stages = PlanJsonWriter.JSON.readTree(plan).get(FIELD);
-      return stages == null ? List.of() : List.of(PlanJsonWriter.JSON.treeToValue(stages, StageTimes[].class));
+      return stages == null
+          ? List.of()
+          : List.of(PlanJsonWriter.JSON.treeToValue(stages, StageTimes[].class));
     } catch (JsonProcessingException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,12 +1,12 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.coordinator.progress.JobTimeline;
 import com.google.common.base.Ascii;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.coordinator.progress.JobTimeline;
 import io.stowage.coordinator.progress.PlanProgress;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;

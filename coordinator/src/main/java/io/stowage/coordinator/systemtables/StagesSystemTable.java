@@ -48,7 +48,8 @@ final class StagesSystemTable {
     for (WaitCause cause : WaitCause.values()) {
       columns.add(
           measurement(
-              cause.label() + "_ms", row -> row.times().typicalMs().getOrDefault(cause.label(), 0.0)));
+              cause.label() + "_ms",
+              row -> row.times().typicalMs().getOrDefault(cause.label(), 0.0)));
     }
     return columns
         .add(

@@ -22,7 +22,8 @@ class StageTimelineTest {
   }
 
   private static List<TaskOutcome> done(TaskTimes times) {
-    var report = new TaskReport(0, List.of(), TaskCounters.ZERO, 0, List.of(), List.of(), List.of());
+    var report =
+        new TaskReport(0, List.of(), TaskCounters.ZERO, 0, List.of(), List.of(), List.of());
     return List.of(new TaskOutcome.Done(report.timed(times)));
   }
 

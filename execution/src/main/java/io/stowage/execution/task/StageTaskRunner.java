@@ -1,6 +1,5 @@
 package io.stowage.execution.task;
 
-import io.stowage.model.stage.TaskTimes;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
@@ -23,6 +22,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.stage.TaskTimes;
 import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import io.stowage.storage.external.ExternalFileWriter;
@@ -126,7 +126,7 @@ public final class StageTaskRunner implements CloseableResource {
               metrics.timer().work(),
               output.objects(),
               output.scales(),
- TaskTimes.ZERO);
+              TaskTimes.ZERO);
       return new TaskResult(report, files);
     }
   }

@@ -31,6 +31,6 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
         report.work(),
         report.objects(),
         report.scales(),
- report.times());
+        report.times());
   }
 }

@@ -93,7 +93,18 @@ public record TaskReport(
   }
 
   public TaskReport timed(TaskTimes measured) {
-    return new TaskReport(task, nodes, counters, fingerprint, sample, files, summaries, work, objects, scales, measured);
+    return new TaskReport(
+        task,
+        nodes,
+        counters,
+        fingerprint,
+        sample,
+        files,
+        summaries,
+        work,
+        objects,
+        scales,
+        measured);
   }
 
   /** All that the task produced. */

@@ -1,7 +1,8 @@
 package io.stowage.model.stage;
 
 /**
- * What a task spent its time on, from its arrival at a worker to its outcome there, in microseconds.
+ * What a task spent its time on, from its arrival at a worker to its outcome there, in
+ * microseconds.
  *
  * @param input until the rows of its exchanges had arrived
  * @param queue while other tasks had the worker's cores

@@ -3,7 +3,6 @@ package io.stowage.protocol.wire;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
-import io.stowage.model.stage.TaskTimes;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.model.error.SqlState;
@@ -12,6 +11,7 @@ import io.stowage.model.stage.OperatorOutputSizes;
 import io.stowage.model.stage.OperatorWork;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.stage.TaskTimes;
 import io.stowage.model.stage.WrittenFieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -170,7 +170,13 @@ public final class TaskOutcomeCodec {
   }
 
   private static TaskTimes decode(StageProto.TaskTimes message) {
-    return new TaskTimes(message.getInput(), message.getQueue(), message.getCpu(), message.getStalled(), message.getDisk(), message.getCopy());
+    return new TaskTimes(
+        message.getInput(),
+        message.getQueue(),
+        message.getCpu(),
+        message.getStalled(),
+        message.getDisk(),
+        message.getCopy());
   }
 
   static StageProto.TaskCounters encode(TaskCounters counters) {

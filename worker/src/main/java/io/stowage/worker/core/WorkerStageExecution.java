@@ -61,10 +61,14 @@ final class WorkerStageExecution {
 
   /** A task that has finished computing, and whose files are being replicated. */
   private record Computed(
-      TaskResult result, CompletableFuture<OutputFileReplicator.DurableFiles> durable, TaskStopwatch watch) {
+      TaskResult result,
+      CompletableFuture<OutputFileReplicator.DurableFiles> durable,
+      TaskStopwatch watch) {
     CompletableFuture<TaskOutcome> outcome() {
       return durable.thenApply(
-          safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes()).timed(watch.stop())));
+          safe ->
+              new TaskOutcome.Done(
+                  result.reportWith(safe.files(), safe.replicaBytes()).timed(watch.stop())));
     }
   }
 
@@ -96,7 +100,8 @@ final class WorkerStageExecution {
   CompletableFuture<List<TaskOutcome>> start() {
     JobShare share = attempt.shareOf(stage.tempQuota().user(), stage.scheduling());
     inputs.startDownloads();
-    List<CompletableFuture<Computed>> computed = tasks.stream().map(task -> start(task, share)).toList();
+    List<CompletableFuture<Computed>> computed =
+        tasks.stream().map(task -> start(task, share)).toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
             .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))
@@ -125,7 +130,10 @@ final class WorkerStageExecution {
               watch.inputArrived();
               return services
                   .scheduler()
-                  .submit(share, cancellation, checkpoint -> watch.computing(checkpoint, () -> compute(task, checkpoint)));
+                  .submit(
+                      share,
+                      cancellation,
+                      checkpoint -> watch.computing(checkpoint, () -> compute(task, checkpoint)));
             })
         .thenApply(run -> replicate(run, watch));
   }
@@ -233,7 +241,8 @@ final class WorkerStageExecution {
   private Computed replicate(Run run, TaskStopwatch watch) {
     return new Computed(
         new TaskResult(run.result().report().plus(attempt.takeUsage()), run.result().written()),
-        services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())), watch);
+        services.awaitedTransfers().add(replicationBatcher.replicate(run.writing())),
+        watch);
   }
 
   /**

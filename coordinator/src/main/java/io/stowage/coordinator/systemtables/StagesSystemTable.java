@@ -32,19 +32,20 @@ final class StagesSystemTable {
 
   private static List<SystemTable.Attribute<Row>> columns() {
     ImmutableList.Builder<SystemTable.Attribute<Row>> columns = ImmutableList.builder();
-    columns.add(
-        bigint("job_id", Row::job),
-        bigint("stage", row -> row.times().stage()),
-        text("kind", row -> row.times().kind()),
-        text("state", row -> row.times().running() ? "running" : "ended"),
-        measurement("started_ms", row -> row.times().startedMs()),
-        bigint("workers", row -> row.times().workers()),
-        bigint("tasks", row -> row.times().tasks()),
-        bigint("lost_tasks", row -> row.times().lostTasks()),
-        measurement("tasks_cpu_ms", row -> row.times().tasksCpuMs()),
-        measurement("half_ms", row -> row.times().halfMs()),
-        measurement("most_ms", row -> row.times().mostMs()),
-        measurement("last_ms", row -> row.times().lastMs()));
+    columns.addAll(
+        List.of(
+            bigint("job_id", Row::job),
+            bigint("stage", row -> row.times().stage()),
+            text("kind", row -> row.times().kind()),
+            text("state", row -> row.times().running() ? "running" : "ended"),
+            measurement("started_ms", row -> row.times().startedMs()),
+            bigint("workers", row -> row.times().workers()),
+            bigint("tasks", row -> row.times().tasks()),
+            bigint("lost_tasks", row -> row.times().lostTasks()),
+            measurement("tasks_cpu_ms", row -> row.times().tasksCpuMs()),
+            measurement("half_ms", row -> row.times().halfMs()),
+            measurement("most_ms", row -> row.times().mostMs()),
+            measurement("last_ms", row -> row.times().lastMs())));
     for (WaitCause cause : WaitCause.values()) {
       columns.add(
           measurement(
@@ -52,13 +53,15 @@ final class StagesSystemTable {
               row -> row.times().typicalMs().getOrDefault(cause.label(), 0.0)));
     }
     return columns
-        .add(
-            nullableText("last_worker", row -> Optional.ofNullable(row.times().lastWorker())),
-            nullableBigint(
-                "last_task", row -> Optional.ofNullable(row.times().lastTask()).map(Long::valueOf)),
-            nullableText("last_cause", row -> Optional.ofNullable(row.times().lastCause())),
-            measurement("last_cause_ms", row -> row.times().lastCauseMs()),
-            measurement("last_work_ratio", row -> row.times().lastWorkRatio()))
+        .addAll(
+            List.of(
+                nullableText("last_worker", row -> Optional.ofNullable(row.times().lastWorker())),
+                nullableBigint(
+                    "last_task",
+                    row -> Optional.ofNullable(row.times().lastTask()).map(Long::valueOf)),
+                nullableText("last_cause", row -> Optional.ofNullable(row.times().lastCause())),
+                measurement("last_cause_ms", row -> row.times().lastCauseMs()),
+                measurement("last_work_ratio", row -> row.times().lastWorkRatio())))
         .build();
   }
 }

@@ -1,8 +1,6 @@
 package io.stowage.coordinator.progress;
 
-import com.google.common.collect.MapMaker;
 import io.stowage.coordinator.engine.ForwardingAttemptExecution;
-import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.protocol.engine.AttemptExecution;
@@ -10,8 +8,6 @@ import io.stowage.protocol.engine.TaskOutcome;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -28,10 +24,6 @@ public final class JobTimeline {
   private final long arrivedAt;
   private final Deque<StageTimeline> stages = new ArrayDeque<>();
 
-  /** By identity, since the plans of one job give their stages the same ids. */
-  private final Map<PhysicalPlan, StageTimeline> byPlan =
-      new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
-
   /** The job arrives now. */
   public JobTimeline(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -45,9 +37,17 @@ public final class JobTimeline {
         Consumer<List<TaskOutcome>> answer = sent(stage, tasks);
         CompletableFuture<List<TaskOutcome>> outcomes = super.run(stage, tasks);
         CompletableFuture<List<TaskOutcome>> recorded =
-            outcomes.whenComplete(
-                (done, _) -> answer.accept(Objects.requireNonNullElse(done, List.of())));
-        var _ = recorded.whenComplete((_, _) -> outcomes.cancel(true));
+            outcomes.thenApply(
+                done -> {
+                  answer.accept(done);
+                  return done;
+                });
+        var _ =
+            recorded.whenComplete(
+                (_, _) -> {
+                  answer.accept(List.of());
+                  outcomes.cancel(true);
+                });
         return recorded;
       }
     };
@@ -59,8 +59,16 @@ public final class JobTimeline {
     return stages.stream().map(stage -> stage.times(now)).toList();
   }
 
+  /** A stage that runs again after others, for a lost output or in a later plan, is a new one. */
   private synchronized Consumer<List<TaskOutcome>> sent(Stage stage, List<Task> tasks) {
-    StageTimeline timeline = byPlan.computeIfAbsent(stage.plan(), _ -> start(stage));
+    StageTimeline timeline =
+        stages.reversed().stream()
+            .filter(
+                each ->
+                    each.stage() == stage.id()
+                        && (each.isRunning() || each.equals(stages.getLast())))
+            .findFirst()
+            .orElseGet(() -> start(stage));
     StageTimeline.Call call = timeline.sent(tasks, micros());
     return outcomes -> {
       synchronized (this) {

@@ -53,9 +53,19 @@ final class StageTimeline {
     return call;
   }
 
-  /** A call that was cancelled has no outcomes. */
+  int stage() {
+    return stage;
+  }
+
+  boolean isRunning() {
+    return !open.isEmpty();
+  }
+
+  /** A call that was cancelled has no outcomes. Only a call's first answer counts. */
   void answered(Call call, List<TaskOutcome> outcomes, long now) {
-    open.remove(call);
+    if (!open.remove(call)) {
+      return;
+    }
     List<TaskReport> reports =
         outcomes.stream()
             .<TaskReport>mapMulti(
@@ -118,14 +128,14 @@ final class StageTimeline {
         stage,
         kind,
         awaited.isPresent(),
-        millis(startedAt),
+        millis((double) startedAt),
         inOrder.size(),
         doneTasks,
         lostTasks,
-        millis(cpuMicros),
+        millis((double) cpuMicros),
         finishOf(inOrder.subList(0, Math.ceilDiv(inOrder.size(), 2))),
         finishOf(most),
-        awaited.isPresent() ? millis(now - startedAt) : finishOf(inOrder),
+        awaited.isPresent() ? millis((double) (now - startedAt)) : finishOf(inOrder),
         typical,
         lastCall.map(call -> call.worker().name()).orElse(null),
         lastCall.map(Call::firstTask).orElse(null),
@@ -157,7 +167,7 @@ final class StageTimeline {
   }
 
   private double finishOf(List<Finish> first) {
-    return first.isEmpty() ? 0 : millis(first.getLast().at() - startedAt);
+    return first.isEmpty() ? 0 : millis((double) (first.getLast().at() - startedAt));
   }
 
   private static double mean(List<Finish> finishes, ToLongFunction<Finish> figure) {

@@ -1,5 +1,8 @@
 package io.stowage.catalog.client;
 
+import io.stowage.model.table.FileSelection;
+import java.util.OptionalLong;
+import io.stowage.catalog.reply.UnlistedFiles;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
@@ -43,35 +46,34 @@ public final class ManifestReader {
             first ->
                 first.next().isEmpty()
                     ? Optional.of(first.manifest())
-                    : new ManifestReader().read(catalog, first));
+                    : new ManifestReader().read(catalog, first).map(Listing::manifest));
   }
 
-  /** The reply with all the files of its inputs, or as stale if its attempt has ended meanwhile. */
-  public static BeginReply withWholeInputs(Catalog catalog, BeginReply reply) {
-    if (!(reply instanceof BeginReply.Begun begun) || begun.unread().isEmpty()) {
-      return reply;
-    }
-    Map<String, TableManifest> inputs = new TreeMap<>(begun.inputs());
-    for (ManifestPosition next : begun.unread()) {
-      String table = next.table();
-      var first = new ManifestPage(Objects.requireNonNull(inputs.get(table)), Optional.of(next));
-      Optional<TableManifest> whole = new ManifestReader().read(catalog, first);
-      if (whole.isEmpty()) {
-        return new BeginReply.Stale(List.of(table));
-      }
-      inputs.put(table, whole.get());
-    }
-    return begun.withWholeInputs(inputs);
+  /** {@code holdersDigest} is that of all pages, or empty if holders changed in between. */
+  public record Listing(TableManifest manifest, OptionalLong holdersDigest) {}
+
+  /**
+   * Some of the files that Begin has left out. Empty if their attempt has ended meanwhile.
+   *
+   * @param pinned the table as Begin has described it
+   */
+  public static Optional<Listing> pinned(
+      Catalog catalog, TableManifest pinned, UnlistedFiles unlisted, FileSelection selection) {
+    Optional<ManifestPosition> first = Optional.of(unlisted.first().selecting(selection));
+    return new ManifestReader()
+        .read(catalog, new ManifestPage(pinned, first, unlisted.holdersDigest()));
   }
 
-  private Optional<TableManifest> read(Catalog catalog, ManifestPage first) {
+  private Optional<Listing> read(Catalog catalog, ManifestPage first) {
     add(first.manifest());
+    boolean unchanged = true;
     for (Optional<ManifestPosition> next = first.next(); next.isPresent(); ) {
       Optional<ManifestPage> page = catalog.call(new CatalogQuery.ReadNextManifestPage(next.get()));
       if (page.isEmpty()) {
         return Optional.empty();
       }
       add(page.get().manifest());
+      unchanged &= page.get().holdersDigest() == first.holdersDigest();
       next = page.get().next();
     }
     Map<String, TableManifest.LayoutFiles> layouts =
@@ -80,7 +82,7 @@ public final class ManifestReader {
             (name, own) ->
                 new TableManifest.LayoutFiles(own, remainders.getOrDefault(name, Set.of())));
     return Optional.of(
-        new TableManifest(first.manifest().table(), files, layouts).inPartitionOrder());
+        new Listing(new TableManifest(first.manifest().table(), files, layouts).inPartitionOrder(), unchanged ? OptionalLong.of(first.holdersDigest()) : OptionalLong.empty()));
   }
 
   private void add(TableManifest page) {

@@ -17,7 +17,7 @@ public sealed interface BeginReply {
    * @param target as it is now, if it exists
    * @param topologyVersion a cached topology older than this should be read again
    * @param maxTempBytes the limit of the job's user
-   * @param unread where to go on reading those inputs whose files did not all fit this reply
+   * @param unlisted the inputs that come without their files, by name
    */
   record Begun(
       long attempt,
@@ -25,13 +25,7 @@ public sealed interface BeginReply {
       Optional<Table> target,
       long topologyVersion,
       long maxTempBytes,
-      List<ManifestPosition> unread)
-      implements BeginReply {
-    /** The same attempt, once the rest of its inputs' files have been read. */
-    public Begun withWholeInputs(Map<String, TableManifest> whole) {
-      return new Begun(attempt, whole, target, topologyVersion, maxTempBytes, List.of());
-    }
-  }
+      Map<String, UnlistedFiles> unlisted) implements BeginReply {}
 
   /**
    * Since the plan was made, these tables were changed or dropped, or the user lost the right to

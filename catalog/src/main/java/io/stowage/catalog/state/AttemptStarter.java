@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobAttempt;
@@ -188,19 +189,17 @@ final class AttemptStarter {
 
   private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {
     Map<String, TableManifest> inputs = new TreeMap<>();
-    List<ManifestPosition> unread = new ArrayList<>();
+    Map<String, UnlistedFiles> unlisted = new TreeMap<>();
     ManifestPager pager = ManifestPager.forOneReply();
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
       String table = StorageKeys.nameOf(input.table());
-      ManifestPage page =
-          tables.pinnedPage(
+      ManifestPager.Opening opening = tables.openPinned(
               input.key(),
               table,
               attempt.number(),
               layout -> readWriteSet.readsLayout(table, layout),
               pager);
-      inputs.put(table, page.manifest());
-      page.next().ifPresent(unread::add);
+      inputs.put(table, opening.manifest()); opening.unlisted().ifPresent(files -> unlisted.put(table, files));
     }
 
     return new BeginReply.Begun(
@@ -209,6 +208,6 @@ final class AttemptStarter {
         attempt.target().map(directory::keyOf).flatMap(tables::table),
         nodes.version(),
         accessControl.requireLogin(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES),
-        unread);
+        unlisted);
   }
 }

@@ -1,5 +1,8 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.FileSelection;
+import java.util.function.IntPredicate;
+import java.util.Set;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.layout.Layout;
@@ -257,6 +260,53 @@ public final class AttemptFileGroup {
   private int partitionIn(Scheme scheme, int index) {
     RoutingInterval interval = edges.orElseThrow().interval(firstPartition(index));
     return interval.from().map(scheme::partitionOf).orElse(0);
+  }
+
+  /** Those of these positions whose files are {@linkplain FileSelection#includes selected}. */
+  BitSet selected(BitSet positions, FileSelection selection, Layout layout) {
+    BitSet selected = positions;
+    if (selection.subpartitions().isPresent() && layout.subpartitioning().isPresent()) {
+      Set<Value> wanted = selection.subpartitions().get();
+      BitSet numbers = new BitSet();
+      for (int number = 0; number < subpartitions.size(); number++) {
+        numbers.set(number, wanted.contains(subpartitions.get(number)));
+      }
+      if (numbers.isEmpty()) {
+        return numbers;
+      }
+      int[] ofFile = column(Attribute.SUBPARTITION);
+      selected = filtered(selected, i -> numbers.get(ofFile[i]));
+    }
+    if (!selection.hasAllIntervals()
+        && edges.isPresent()
+        && layout.partitioning() instanceof TablePartitioning.Partitioned) {
+      BitSet wanted = new BitSet();
+      selection.intervals().stream().flatMapToInt(edges.get()::partitionsOf).forEach(wanted::set);
+      int[] first = column(Attribute.FIRST_PARTITION);
+      int[] further = column(Attribute.FURTHER_PARTITIONS);
+      selected =
+          filtered(
+              selected,
+              i ->
+                  further[i] == 0
+                      ? wanted.get(first[i])
+                      : !wanted.get(first[i], first[i] + further[i] + 1).isEmpty());
+    }
+    return selected;
+  }
+
+  private int[] column(Attribute attribute) {
+    return attributes.ints(attribute.column(), 0, size());
+  }
+
+  private static BitSet filtered(BitSet positions, IntPredicate test) {
+    BitSet passing = new BitSet();
+    for (int i = positions.nextSetBit(0); i >= 0; i = positions.nextSetBit(i + 1)) {
+      if (test.test(i)) {
+        passing.set(i);
+      }
+    }
+    return passing;
   }
 
   /** The rows that a file was written with. */

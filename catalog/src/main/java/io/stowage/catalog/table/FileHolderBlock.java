@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.Digests;
 import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.table.WorkerId;
 import java.util.Arrays;
@@ -20,15 +21,17 @@ final class FileHolderBlock {
 
   private final int files;
   private final int fewestHolders;
+  private final long digest;
   private final PackedColumns lists;
   private final @Nullable BitSet anyHolders;
 
   private FileHolderBlock(long[] starts, long[] workers) {
     files = starts.length - 1;
     long fewest = Integer.MAX_VALUE;
+    long hash = 0;
     for (int i = 0; i < files; i++) {
-      if (starts[i + 1] > starts[i]) {
-        fewest = Math.min(fewest, starts[i + 1] - starts[i]);
+      hash = Digests.extend(hash, starts[i + 1]);
+      if (starts[i + 1] > starts[i]) { fewest = Math.min(fewest, starts[i + 1] - starts[i]);
       }
     }
     fewestHolders = (int) fewest;
@@ -36,7 +39,8 @@ final class FileHolderBlock {
     BitSet any = new BitSet();
     for (long worker : workers) {
       any.set((int) worker);
-    }
+ hash = Digests.extend(hash, WorkerNumbers.hashOf((int) worker)); }
+ digest = hash;
     anyHolders = workers.length > MOST_UNINDEXED_REPLICAS ? (BitSet) any.clone() : null;
   }
 
@@ -88,7 +92,10 @@ final class FileHolderBlock {
     return List.of(holders);
   }
 
-  int fewestHolders() {
+  long digest() {
+ return digest; }
+
+ int fewestHolders() {
     return fewestHolders;
   }
 

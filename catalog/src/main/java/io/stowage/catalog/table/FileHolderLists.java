@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.Digests;
 import com.google.common.collect.Lists;
 import io.stowage.model.table.WorkerId;
 import java.util.AbstractList;
@@ -82,6 +83,11 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
   @Override
   public List<WorkerId> get(int index) {
     return blocks.get(index / FILES_PER_BLOCK).get(index % FILES_PER_BLOCK);
+  }
+
+  /** Differs for other holders of any file. It never reads the disk. */
+  long digest() {
+    return blocks.stream().mapToLong(FileHolderBlock::digest).reduce(0, Digests::extend);
   }
 
   /** The length of the shortest list that is not empty. It never reads the disk. */

@@ -1,5 +1,8 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.FileSelection;
+import io.stowage.catalog.reply.UnlistedFiles;
+import io.stowage.model.type.Value;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.model.layout.Layout;
@@ -24,6 +27,12 @@ import java.util.stream.Stream;
  */
 public final class ManifestPager {
 
+  /** A table with more files is listed only on request, outside the log and in part. */
+  private static final int MOST_FILES_UNASKED = 128;
+
+  /** A pinned table as Begin describes it: with all its files, or with none. */
+  public record Opening(TableManifest manifest, Optional<UnlistedFiles> unlisted) {}
+
   private long room;
 
   private ManifestPager(long room) {
@@ -37,19 +46,45 @@ public final class ManifestPager {
   static TableManifest whole(
       TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
     return new ManifestPager(Long.MAX_VALUE)
-        .first(version.table().name(), versionSet, version, wanted)
-        .manifest();
+        .page(versionSet, version, start(version.table().name(), version, wanted), 0).manifest();
   }
 
   /** The first page of a version, with the second layouts whose names are {@code wanted}. */
   public ManifestPage first(
       String key, TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
+    return page(versionSet, version, start(key, version, wanted));
+  }
+
+  Opening open(
+      String key, TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
+    ManifestPosition start = start(key, version, wanted);
+    long files =
+        version.table().statistics().files()
+            + start.layouts().stream()
+                .mapToLong(name -> version.table().secondLayout(name).statistics().files())
+                .sum();
+    if (files <= MOST_FILES_UNASKED) {
+      ManifestPage all = page(versionSet, version, start);
+      if (all.next().isEmpty()) {
+        return new Opening(all.manifest(), Optional.empty());
+      }
+    }
+    ManifestPage none = new ManifestPager(0).page(versionSet, version, start);
+    List<Value> subpartitions = version.subpartitions(versionSet::group);
+    room -= MetadataSize.sum(subpartitions, MetadataSize::of);
+    return new Opening(
+        none.manifest(),
+        Optional.of(
+            new UnlistedFiles(
+                start, none.holdersDigest(), Optional.of(subpartitions).filter(_ -> room > 0))));
+  }
+
+  private static ManifestPosition start(
+      String key, TableVersion version, Predicate<String> wanted) {
     List<String> layouts =
         version.table().secondLayouts().stream().map(SecondLayout::name).filter(wanted).toList();
-    return page(
-        versionSet,
-        version,
-        new ManifestPosition(key, version.table().name(), version.number(), layouts, 0, 0, 0));
+    return new ManifestPosition(
+        key, version.table().name(), version.number(), layouts, FileSelection.ALL, 0, 0, 0);
   }
 
   /** Empty if the version is no longer current or pinned. */
@@ -60,8 +95,11 @@ public final class ManifestPager {
         .map(version -> page(versionSet, version, from));
   }
 
-  private ManifestPage page(
-      TableVersionSet versionSet, TableVersion version, ManifestPosition from) {
+  private ManifestPage page(TableVersionSet versionSet, TableVersion version, ManifestPosition from) {
+    return page(versionSet, version, from, versionSet.holdersDigest(version));
+  }
+
+  private ManifestPage page(TableVersionSet versionSet, TableVersion version, ManifestPosition from, long holdersDigest) {
     List<SecondLayout> layouts =
         from.layouts().stream().map(version.table()::secondLayout).toList();
     List<List<DataFile>> parts =
@@ -89,7 +127,7 @@ public final class ManifestPager {
     var manifest =
         new TableManifest(
             version.table().withSecondLayouts(layouts), parts.getFirst(), layoutFiles);
-    return new ManifestPage(manifest.inPartitionOrder(), next);
+    return new ManifestPage(manifest.inPartitionOrder(), next, holdersDigest);
   }
 
   /** Adds the files of one part, oldest first. Returns where it ran out of room, if it did. */
@@ -108,7 +146,10 @@ public final class ManifestPager {
         continue;
       }
       AttemptFileGroup group = versionSet.group(attempt);
-      BitSet indexes = ofAttempt.getValue();
+      BitSet indexes =
+          secondLayout.isPresent()
+              ? ofAttempt.getValue()
+              : group.selected(ofAttempt.getValue(), from.selection(), layout);
       int start = attempt == from.attempt() ? from.index() : 0;
       for (int i = indexes.nextSetBit(start); i >= 0; i = indexes.nextSetBit(i + 1)) {
         if (room <= 0) {

@@ -210,12 +210,12 @@ public final class TableMetadataStore {
   }
 
   /**
-   * Its first page, under the name that it had then, with only the second layouts whose names are
-   * {@code wanted}.
+   * The same as Begin describes it, under the name that it had then, and with only the second
+   * layouts whose names are {@code wanted}.
    */
-  public ManifestPage pinnedPage(
+  public ManifestPager.Opening openPinned(
       String key, String name, long attempt, Predicate<String> wanted, ManifestPager pager) {
-    return pager.first(key, versionsOf(key), versionsOf(key).pinnedBy(attempt).named(name), wanted);
+    return pager.open(key, versionsOf(key), versionsOf(key).pinnedBy(attempt).named(name), wanted);
   }
 
   /** Keeps the version that was current when the attempt began, with its second layouts. */

@@ -1,5 +1,7 @@
 package io.stowage.catalog.table;
 
+import org.jspecify.annotations.Nullable;
+import io.stowage.model.type.Value;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.TableGoals;
@@ -41,6 +43,7 @@ public final class TableVersion {
   private final DeletionVectorIndex deletionVectors;
   private final SortedMap<String, LayoutFileSets> layouts;
   private final Optional<Scheme> formerCuts;
+ private volatile @Nullable List<Value> subpartitions;
 
   TableVersion(
       Table table,
@@ -158,6 +161,22 @@ public final class TableVersion {
   /** Whether its files may have deleted rows, or the values of a dropped column. */
   public boolean hasErasableData(TableGoals goals) {
     return UnmetGoalFinder.leftIn(goals.erasingThrough(Long.MAX_VALUE), this).erasing();
+  }
+
+  /** The subpartitions that its files' attempts wrote, although it may since have lost some. */
+  List<Value> subpartitions(LongFunction<AttemptFileGroup> groups) {
+    List<Value> known = subpartitions;
+    if (known == null) {
+      known =
+          table.layout().subpartitioning().isEmpty()
+              ? List.of()
+              : files.positions().keySet().stream()
+                  .flatMap(attempt -> groups.apply(attempt).subpartitions.stream())
+                  .distinct()
+                  .toList();
+      subpartitions = known;
+    }
+    return known;
   }
 
   /** Its data files and deletion vectors. */

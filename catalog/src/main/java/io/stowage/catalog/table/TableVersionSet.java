@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.Digests;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.job.TableGoals;
@@ -119,6 +120,14 @@ public final class TableVersionSet {
   /** The distinct lists of workers that hold these files. */
   Stream<List<WorkerId>> holderLists(StoredFileSet files) {
     return files.map(this::group, AttemptFileGroup::holders).distinct();
+  }
+
+  /** Differs whenever any file of the version has other holders. */
+  long holdersDigest(TableVersion version) {
+    return version
+        .attempts()
+        .mapToLong(attempt -> Digests.extend(attempt, group(attempt).holderLists().digest()))
+        .sum();
   }
 
   /** The current table, with only those second layouts that a new job could read. */

@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import com.google.common.hash.Hashing;
 import io.stowage.model.table.WorkerId;
 import java.util.BitSet;
 import java.util.Collection;
@@ -15,6 +16,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 final class WorkerNumbers {
   private static final Map<WorkerId, Integer> NUMBERS = new ConcurrentHashMap<>();
   private static final List<WorkerId> WORKERS = new CopyOnWriteArrayList<>();
+
+  private static final List<Long> HASHES = new CopyOnWriteArrayList<>();
 
   private WorkerNumbers() {}
 
@@ -33,7 +36,13 @@ final class WorkerNumbers {
     return WORKERS.get(number);
   }
 
+  /** A hash of the worker's name, which unlike its number is the same in every process. */
+  static long hashOf(int number) {
+    return HASHES.get(number);
+  }
+
   private static synchronized int add(WorkerId worker) {
+    HASHES.add(Hashing.farmHashFingerprint64().hashUnencodedChars(worker.name()).asLong());
     WORKERS.add(worker);
     return WORKERS.size() - 1;
   }

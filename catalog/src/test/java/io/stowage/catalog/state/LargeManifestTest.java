@@ -1,5 +1,11 @@
 package io.stowage.catalog.state;
 
+import io.stowage.model.table.FileSelection;
+import java.util.OptionalLong;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import static java.util.Objects.requireNonNull;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -84,15 +90,33 @@ class LargeManifestTest {
   @Test
   void aJobReadsTheFilesThatItPinned() {
     TableManifest pinned = whole();
-    BeginReply first = s.start("out", "t").begun();
+    BeginReply.Begun begun = s.start("out", "t").begun();
     s.commit(s.start("t"), new TableChange.Truncate());
-    var begun = (BeginReply.Begun) ManifestReader.withWholeInputs(catalog, first);
-    assertThat(
-            begun.inputs().values().stream()
-                .map(TableManifest::files)
-                .toList()
-                .equals(List.of(pinned.files())))
-        .isTrue();
+    assertThat(listed(begun).orElseThrow().manifest().files().equals(pinned.files())).isTrue();
+  }
+
+  @Test
+  void theDigestOfHoldersChangesWithThemAndOnlyThen() {
+    BeginReply.Begun begun = s.start("out", "t").begun();
+    long digest = requireNonNull(begun.unlisted().get("t")).holdersDigest();
+    assertThat(listed(s.start("other", "t").begun()).orElseThrow().holdersDigest()).hasValue(digest);
+    RegisteredWorker third = catalog.topology().worker(w(2)).orElseThrow();
+    List<FileId> file = List.of(whole().files().get(FILES / 2).id());
+    catalog.call(
+        new ReplicaCatalogCommand.AddReplicas(
+            List.of(new ReplicaReport(w(2), third.incarnation(), begun.attempt(), file))));
+    assertThat(listed(begun).orElseThrow().holdersDigest()).isEmpty();
+    assertThat(listed(s.start("later", "t").begun()).orElseThrow().holdersDigest())
+        .isPresent()
+        .isNotEqualTo(OptionalLong.of(digest));
+  }
+
+  private Optional<ManifestReader.Listing> listed(BeginReply.Begun begun) {
+    return ManifestReader.pinned(
+        catalog,
+        requireNonNull(begun.inputs().get("t")),
+        requireNonNull(begun.unlisted().get("t")),
+        FileSelection.ALL);
   }
 
   @Test
@@ -100,8 +124,7 @@ class LargeManifestTest {
     CatalogTestDriver.RunningJob job = s.start("out", "t");
     s.cancel(job.job());
     s.commit(s.start("t"), new TableChange.Truncate());
-    assertThat(ManifestReader.withWholeInputs(catalog, job.begun()))
-        .isInstanceOf(BeginReply.Stale.class);
+    assertThat(listed(job.begun())).isEmpty();
   }
 
   @Test

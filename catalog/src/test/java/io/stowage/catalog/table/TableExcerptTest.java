@@ -1,5 +1,9 @@
 package io.stowage.catalog.table;
 
+import java.util.stream.Collectors;
+import io.stowage.model.table.FileSelection;
+import java.util.stream.IntStream;
+import io.stowage.catalog.reply.ManifestPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.CatalogTestDriver;
@@ -81,8 +85,8 @@ class TableExcerptTest {
       apply(new TableChange.Replace(CatalogTestDriver.contents(layout, List.of())));
       for (int step = 0; step < 50; step++) {
         apply(random.nextInt(20) == 0 ? alterFields(manifest().table()) : randomChange(manifest()));
-        if (random.nextInt(10) == 0) {
-          var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
+        checkRandomSelection();
+ if (random.nextInt(10) == 0) { var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
           tables =
               new TableMetadataStore(
                   Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)),
@@ -93,6 +97,29 @@ class TableExcerptTest {
         }
       }
     }
+  }
+
+  /** The catalog must list just the files that the selection includes of the whole list. */
+  private void checkRandomSelection() {
+    TableVersionSet versions = tables.versionsOf("t");
+    TableVersion version = versions.current().orElseThrow();
+    List<Value> subpartitions = version.subpartitions(versions::group);
+    assertThat(subpartitions)
+        .containsAll(manifest().files().stream().flatMap(file -> file.subpartition().stream()).toList());
+    Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), 1 + random.nextInt(12));
+    var selection =
+        new FileSelection(
+            Optional.of(subpartitions.stream().filter(_ -> random.nextBoolean()).collect(Collectors.toSet()))
+                .filter(_ -> random.nextInt(4) > 0),
+            IntStream.range(0, cuts.partitions())
+                .filter(_ -> random.nextInt(3) > 0)
+                .mapToObj(cuts::interval)
+                .toList());
+    var start =
+        new ManifestPosition(
+            "t", "t", version.number(), List.copyOf(manifest().layouts().keySet()), selection, 0, 0, 0);
+    assertThat(ManifestPager.forOneReply().next(versions, start).orElseThrow().manifest().files())
+        .isEqualTo(manifest().listing(selection).files());
   }
 
   /** Renames the only field, or drops it for a new one. */

@@ -235,10 +235,7 @@ public final class JobCatalogClient {
 
   /** Begins an attempt. This takes one log entry, even for a job that was not yet recorded. */
   public BeginReply begin(JobReadWriteSet readWriteSet) {
-    return ManifestReader.withWholeInputs(catalog, sendBegin(readWriteSet));
-  }
-
-  private BeginReply sendBegin(JobReadWriteSet readWriteSet) {
+    
     if (sent) {
       return submit()
           .<BeginReply>map(BeginReply.Superseded::new)

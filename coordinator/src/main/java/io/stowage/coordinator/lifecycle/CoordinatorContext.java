@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.SourceObject;
@@ -54,7 +55,7 @@ record CoordinatorContext(
     MemoryAdmissionController memoryAdmission,
     ExchangeRequestBudget exchangeRequests,
     SystemTableReadLimiter largeReads,
-    BatchedJobRequests batchedRequests,
+    BatchedJobRequests batchedRequests, SharedFileLists fileLists,
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
     WorkloadProfileUpdater workload,

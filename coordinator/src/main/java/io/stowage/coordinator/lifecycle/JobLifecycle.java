@@ -1,5 +1,8 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.Map;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
+import io.stowage.model.table.TableManifest;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
@@ -340,6 +343,11 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome run(PlannedStatement planned, BeginReply.Begun begun) {
+    var pinned = new PinnedInputs(begun, context.fileLists());
+    Optional<Map<String, TableManifest>> inputs = pinned.list(planned.files());
+    if (inputs.isEmpty()) {
+      return new AttemptOutcome.StalePlan(List.copyOf(begun.unlisted().keySet()));
+    }
     var _ = context.clusterView().topology(begun.topologyVersion());
     if (conflicts >= CONFLICTS_BEFORE_HOLD
         && request.jobSettings().isMaintenance()
@@ -360,8 +368,8 @@ final class JobLifecycle {
         context.attemptContext(
             poisonDetector.watching(engine, context.clusterView()::topology),
             isJob() ? begun.attempt() : AttemptContext.unlistedAttempt(),
-            begun.inputs(),
-            metrics);
+            inputs.get(), metrics);
+ attemptContext.listFrom(pinned);
     isolation.begun(begun.attempt());
     jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
     try {

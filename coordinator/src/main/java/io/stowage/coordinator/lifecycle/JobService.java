@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
@@ -134,7 +135,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new MemoryAdmissionController(capacity, System::nanoTime),
             new ExchangeRequestBudget(),
             new SystemTableReadLimiter(LARGE_READ_PATIENCE, LARGE_READ_ROOM_BYTES),
-            new BatchedJobRequests(this.catalog),
+            new BatchedJobRequests(this.catalog), new SharedFileLists(this.catalog),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
             new WorkloadProfileUpdater(this.catalog),

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
@@ -86,7 +87,8 @@ public final class AttemptContext implements AutoCloseable {
   private final ExchangeRequestBudget requests;
   private final JobMetricsCollector metrics;
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
-  private Optional<ExternalSink> sink = Optional.empty();
+  private Optional<PinnedInputs> pinnedInputs = Optional.empty();
+ private Optional<ExternalSink> sink = Optional.empty();
   private List<WrittenObject> writtenOutside = List.of();
 
   public AttemptContext(
@@ -123,6 +125,15 @@ public final class AttemptContext implements AutoCloseable {
     metrics.retried();
     orphaned = Optional.of(former).filter(_ -> former.turn() < MOST_TURNS_ADOPTED);
     firstTaskOfTurn = orphaned.isPresent() ? (former.turn() + 1) * TASK_IDS_PER_TURN : 0;
+  }
+
+  public void listFrom(PinnedInputs tables) {
+    pinnedInputs = Optional.of(tables);
+  }
+
+  /** For a statement that lists its tables' files piece by piece. Only a job has them. */
+  PinnedInputs pinnedInputs() {
+    return pinnedInputs.orElseThrow();
   }
 
   public long attempt() {

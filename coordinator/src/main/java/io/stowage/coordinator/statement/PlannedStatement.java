@@ -1,13 +1,22 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
 
-/** A statement that has been planned against one state of the catalog. */
-public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, Body body) {
+/**
+ * A statement that has been planned against one state of the catalog.
+ *
+ * @param files those that its inputs must list
+ */
+public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, PinnedInputs.Selector files, Body body) {
+  PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, Body body) {
+    this(readWriteSet, demand, PinnedInputs.Selector.ALL, body);
+  }
+
   /** A statement that is planned only as it runs, and so has no estimate. */
   PlannedStatement(JobReadWriteSet readWriteSet, Body body) {
     this(readWriteSet, JobDemand.NONE, body);
@@ -20,7 +29,7 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, B
 
   /** The same, with Begin verifying the views that the plan was made from. */
   public PlannedStatement through(List<View> views) {
-    return new PlannedStatement(readWriteSet.through(views), demand, body);
+    return new PlannedStatement(readWriteSet.through(views), demand, files, body);
   }
 
   /** The same, for a result that tells of these places, whether or not any task scans them. */
@@ -29,8 +38,7 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, B
         ? this
         : new PlannedStatement(
             readWriteSet,
-            demand,
-            attemptContext -> {
+            demand, files, attemptContext -> {
               attemptContext.noteOutsideSources(sources);
               return body.run(attemptContext);
             });

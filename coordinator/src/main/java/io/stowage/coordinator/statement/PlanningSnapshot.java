@@ -324,7 +324,7 @@ public record PlanningSnapshot(
 
   private OptimizerSettings forUser(OptimizerSettings wanted) {
     return wanted
-        .withHiddenBounds(withRanges(Stream.concat(closed.stream(), hiddenBounds.stream())))
+        .withHiddenBounds(withHiddenBounds())
         .withClosedTables(Set.copyOf(closed));
   }
 
@@ -377,6 +377,14 @@ public record PlanningSnapshot(
         .filter(target -> !tables.get(target).declaredKeys().isEmpty())
         .map(target -> pinning(target, ofPlan))
         .orElse(ofPlan);
+  }
+
+  private Set<String> withHiddenBounds() {
+    return withRanges(Stream.concat(closed.stream(), hiddenBounds.stream()));
+  }
+
+  ScannedFileSelector filesScannedBy(LogicalQuery query) {
+    return ScannedFileSelector.of(query, withHiddenBounds());
   }
 
   /** Those of these tables that have a range layout. */

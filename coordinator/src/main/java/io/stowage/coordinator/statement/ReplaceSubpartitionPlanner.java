@@ -1,5 +1,9 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.table.FileSelection;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
@@ -26,8 +30,9 @@ import java.util.Optional;
  */
 record ReplaceSubpartitionPlanner(
     PlanningSnapshot snapshot, SqlStatement.ReplaceSubpartition statement) {
-  /** {@code insert} is the plan that writes the new rows, if there are any. */
-  PlannedStatement plan(Optional<PlanWithReplanSettings> insert) {
+  /** {@code newRows} is the query that writes them, if there are any. */
+  PlannedStatement plan(Optional<LogicalQuery> newRows, OptimizerSettings settings) {
+    Optional<PlanWithReplanSettings> insert = newRows.map(query -> snapshot.plan(query, settings));
     Table table = snapshot.tables().get(statement.table());
     Subpartitioning subpartitioning =
         table
@@ -55,7 +60,24 @@ record ReplaceSubpartitionPlanner(
         insert
             .map(plan -> JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()))
             .orElse(JobDemand.NONE),
+        filesOf(named, newRows.map(snapshot::filesScannedBy).orElse(ScannedFileSelector.NO_SCANS)),
         context -> run(named, insert, context));
+  }
+
+  /** Of the target, the files that are dropped and those that the query scans. */
+  private PinnedInputs.Selector filesOf(NamedSubpartition named, ScannedFileSelector scanned) {
+    return (table, subpartitions) -> {
+      FileSelection read = scanned.select(table, subpartitions);
+      if (!table.name().equals(statement.table())) {
+        return read;
+      }
+      FileSelection dropped =
+          subpartitions
+              .filter(all -> !table.layout().subpartitioning().orElseThrow().mayBeStale(all.stream()))
+              .map(all -> FileSelection.of(all.stream().filter(named::names).toList()))
+              .orElse(FileSelection.ALL);
+      return scanned.scansOf(table).findAny().isPresent() ? dropped.or(read) : dropped;
+    };
   }
 
   private AttemptResult run(

@@ -189,8 +189,7 @@ public final class StatementPlanner {
           new RegroupPlanner(catalog, snapshot, settings, regroup).planStatement();
       case SqlStatement.ReplaceSubpartition replace ->
           new ReplaceSubpartitionPlanner(snapshot, replace)
-              .plan(
-                  replace.newRows().map(insert -> snapshot.plan(bind(insert, request), settings)));
+              .plan(replace.newRows().map(insert -> bind(insert, request)), settings);
       case SqlStatement.SplitPartition split ->
           new SplitPartitionPlanner(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())
@@ -450,8 +449,7 @@ public final class StatementPlanner {
             snapshot.pinningIfNeeded(statement, inputs),
             statement.writes(),
             snapshot.purpose(mayInheritBounds)),
-        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
-        attemptContext -> {
+        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()), snapshot.filesScannedBy(query), attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);
 
           if (couldReadSecondLayouts(statement)) {

@@ -80,41 +80,42 @@ public final class SubpartitionPruning {
 
   /** Whether a row of a subpartition with one of these values could pass the scan's filter. */
   public static boolean mayPassAny(Scan scan, Table table, List<Value> values) {
-    Subpartitioning by = table.layout().subpartitioning().orElseThrow();
-    var pruning = new SubpartitionPruning(scan, by, table.fields());
-    try {
-      return by.mayBeStale(values.stream())
-          || !pruning.valuesWhere(pruning.condition(scan.filter(), false), values).isEmpty();
-    } catch (StowageException _) {
-      RowSizeAndCancellationGuard.checkCancelled();
-      return true;
-    }
+    return mayPass(scan, table, values).map(passing -> !passing.isEmpty()).orElse(true);
+  }
+
+  /** Those of these subpartitions whose rows could pass the filter. Empty if it cannot be told. */
+  public static Optional<Set<Value>> mayPass(Scan scan, Table table, List<Value> values) {
+    return passing(scan, table, values, false);
   }
 
   private static Predicate<DataFile> test(Scan scan, TableManifest manifest, boolean all) {
-    Table table = manifest.table();
     if (scan.filter().equals(Literal.TRUE)) {
       return _ -> true;
     }
-    if (table.layout().subpartitioning().isEmpty()
-        || manifest.subpartitionsMayBeStale()
-        || manifest.files().isEmpty()) {
-      return _ -> !all;
-    }
-    SubpartitionPruning pruning =
-        new SubpartitionPruning(scan, table.layout().subpartitioning().get(), table.fields());
     List<Value> values =
-        manifest.files().stream()
-            .map(file -> file.subpartition().orElseThrow())
-            .distinct()
-            .toList();
+        manifest.files().stream().flatMap(file -> file.subpartition().stream()).distinct().toList();
+    Optional<Set<Value>> passing = passing(scan, manifest.table(), values, all);
+    return passing.isEmpty()
+        ? _ -> !all
+        : file -> passing.get().contains(file.subpartition().orElseThrow());
+  }
+
+  private static Optional<Set<Value>> passing(
+      Scan scan, Table table, List<Value> values, boolean all) {
+    Optional<Subpartitioning> by = table.layout().subpartitioning();
+    if (by.isEmpty() || scan.filter().equals(Literal.TRUE) || by.get().mayBeStale(values.stream())) {
+      return Optional.empty();
+    }
+    if (values.isEmpty()) {
+      return Optional.of(Set.of());
+    }
+    var pruning = new SubpartitionPruning(scan, by.get(), table.fields());
     try {
-      Set<Value> passing = pruning.valuesWhere(pruning.condition(scan.filter(), all), values);
-      return file -> passing.contains(file.subpartition().orElseThrow());
+      return Optional.of(pruning.valuesWhere(pruning.condition(scan.filter(), all), values));
     } catch (StowageException _) {
       // The scan raises the error itself, if a row gets that far.
       RowSizeAndCancellationGuard.checkCancelled();
-      return _ -> !all;
+      return Optional.empty();
     }
   }
 

@@ -13,7 +13,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * One version of a table with all its files, in partition order and then oldest first.
+ * One version of a table with its files, in partition order and then oldest first. A job's input
+ * may list only the {@link FileSelection} that the job can read.
  *
  * @param layouts the files of those second layouts that the job reads, by name
  */
@@ -86,6 +87,16 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
                 Comparator.nullsFirst(partitioned.scheme().routing()::compare))
             : Comparator.comparingInt(DataFile::partition);
     return files.stream().sorted(order).toList();
+  }
+
+  /** The same version, of whose own files only some are listed. Its statistics are still of all. */
+  public TableManifest listing(FileSelection selection) {
+    return selection.equals(FileSelection.ALL)
+        ? this
+        : new TableManifest(
+            table,
+            files.stream().filter(file -> selection.includes(file, table.layout())).toList(),
+            layouts);
   }
 
   /** One part, described as a table of its own. */

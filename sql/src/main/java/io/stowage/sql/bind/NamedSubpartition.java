@@ -41,7 +41,12 @@ public record NamedSubpartition(Literal value) {
   }
 
   public boolean has(DataFile file) {
-    return file.subpartition().filter(other -> key(other).equals(key(value.value()))).isPresent();
+    return file.subpartition().filter(this::names).isPresent();
+  }
+
+  /** Whether files that record this value belong to it. */
+  public boolean names(Value recorded) {
+    return key(recorded).equals(key(value.value()));
   }
 
   /** Tests whether a row belongs to another subpartition, given its value of the expression. */

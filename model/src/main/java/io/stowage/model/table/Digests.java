@@ -1,0 +1,18 @@
+package io.stowage.model.table;
+
+import java.util.SplittableRandom;
+/** 64-bit digests of numbers, which tell whether two nodes know the same. They are never stored. */
+public final class Digests {
+  private Digests() {}
+
+  /** The digest of a sequence, from that of all but its last number. The empty one has 0. */
+  public static long extend(long digest, long number) {
+    return scrambled(digest ^ scrambled(number));
+  }
+
+  private static long scrambled(long number) {
+    long bits = (number + 1) * 0x9E3779B97F4A7C15L;
+    bits = (bits ^ (bits >>> 32)) * 0xD6E8FEB86659FD93L;
+    return bits ^ (bits >>> 32);
+  }
+}

@@ -18,6 +18,7 @@ import java.util.List;
  *     found to be surplus.
  * @param suspects attempts whose files may have become garbage recently, and are worth asking about
  *     next
+ * @param digests the {@link FileDigests} of the live files that the worker is listed for
  */
 public record GarbageFileList(
     long asOf,
@@ -25,4 +26,4 @@ public record GarbageFileList(
     List<FileId> revoked,
     List<DataFile> recalled,
     List<FileId> unlisted,
-    List<Long> suspects) {}
+    List<Long> suspects, List<Long> digests) {}

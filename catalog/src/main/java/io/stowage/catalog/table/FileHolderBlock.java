@@ -151,11 +151,12 @@ final class FileHolderBlock {
     return changed;
   }
 
-  private int[] starts() {
+  /** Where the holders of each file begin among the {@link #workers}, and where the last ones end. */
+ int[] starts() {
     return lists.ints(STARTS, 0, files + 1);
   }
 
-  private int[] workers() {
+  int[] workers() {
     return lists.ints(WORKERS, 0, (int) lists.get(STARTS, files));
   }
 }

@@ -23,6 +23,11 @@ import java.util.function.IntFunction;
 final class FileHolderLists extends AbstractList<List<WorkerId>> implements RandomAccess {
   private static final int FILES_PER_BLOCK = 1024;
 
+  /** Is shown the {@link WorkerNumbers} of one file's holders, as a part of an array. */
+  interface Visitor {
+    void visit(int index, int[] workers, int from, int to);
+  }
+
   private final int files;
   private final List<FileHolderBlock> blocks;
 
@@ -83,6 +88,18 @@ final class FileHolderLists extends AbstractList<List<WorkerId>> implements Rand
   @Override
   public List<WorkerId> get(int index) {
     return blocks.get(index / FILES_PER_BLOCK).get(index % FILES_PER_BLOCK);
+  }
+
+  /** Visits the files at these positions, and unpacks each of their blocks once. */
+  void forEachOf(BitSet positions, Visitor visitor) {
+    for (int i = positions.nextSetBit(0); i >= 0; ) {
+      int first = i - i % FILES_PER_BLOCK;
+      int[] starts = blocks.get(i / FILES_PER_BLOCK).starts();
+      int[] workers = blocks.get(i / FILES_PER_BLOCK).workers();
+      for (; i >= 0 && i < first + FILES_PER_BLOCK; i = positions.nextSetBit(i + 1)) {
+        visitor.visit(i, workers, starts[i - first], starts[i - first + 1]);
+      }
+    }
   }
 
   /** Differs for other holders of any file. It never reads the disk. */

@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import java.util.List;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.model.table.WorkerId;
 import java.util.Map;
@@ -9,8 +10,8 @@ import java.util.Map;
  */
 public record HistoryImage(PagedSortedMap pages, WorkerHoldings holdings) {
   public static final HistoryImage EMPTY =
-      new HistoryImage(new PagedSortedMap(), new WorkerHoldings(Map.of(), Map.of()));
+      new HistoryImage(new PagedSortedMap(), new WorkerHoldings(Map.of(), Map.of(), Map.of()));
 
-  /** The number and the size of the live files on each worker. */
-  public record WorkerHoldings(Map<WorkerId, Long> files, Map<WorkerId, Long> bytes) {}
+  /** The number, the size and the {@link FileDigests} of the live files on each worker. */
+  public record WorkerHoldings(Map<WorkerId, Long> files, Map<WorkerId, Long> bytes, Map<WorkerId, List<Long>> digests) {}
 }

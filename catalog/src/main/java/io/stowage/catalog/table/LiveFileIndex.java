@@ -35,14 +35,8 @@ import java.util.stream.Stream;
  * KeptFileStore}.
  */
 final class LiveFileIndex {
-  /** How many live files a worker holds, and their size. */
-  static final class Holdings {
-    long files;
-    long bytes;
-  }
-
   private final NavigableMap<Long, List<String>> keysOfAttempt = new TreeMap<>();
-  private final Map<WorkerId, Holdings> holdings = new HashMap<>();
+  private WorkerHoldingCounter holdings = new WorkerHoldingCounter();
   private final Set<Long> cloned = new HashSet<>();
   private final Function<String, TableVersionSet> versionsOf;
   private KeptFileStore kept = new KeptFileStore(new PagedSortedMap());
@@ -54,15 +48,16 @@ final class LiveFileIndex {
   /** Adds the kept files of a snapshot, which says what workers hold so that none need be read. */
   void load(PagedSortedMap pages, HistoryImage image) {
     kept = new KeptFileStore(pages);
-    image
-        .holdings()
-        .files()
-        .forEach(
-            (worker, files) -> {
-              Holdings held = holdings.computeIfAbsent(worker, _ -> new Holdings());
-              held.files = files;
-              held.bytes = image.holdings().bytes().getOrDefault(worker, 0L);
-            });
+    holdings.load(image.holdings());
+    if (!image.holdings().digests().keySet().equals(image.holdings().files().keySet())) {
+      // An earlier release stored no digests.
+      holdings = new WorkerHoldingCounter();
+      attemptsIn(FileIdRange.ALL).forEach(attempt -> holdings.recount(Optional.empty(), group(attempt)));
+    }
+  }
+
+  WorkerHoldingCounter holdings() {
+    return holdings;
   }
 
   KeptFileStore kept() {
@@ -100,12 +95,6 @@ final class LiveFileIndex {
   /** The tables that have any of an attempt's files, in order. */
   List<String> keysOf(long attempt) {
     return keysOfAttempt.getOrDefault(attempt, List.of());
-  }
-
-  /** A figure for each worker that holds any file. */
-  Map<WorkerId, Long> byWorker(ToLongFunction<Holdings> figure) {
-    return Maps.transformValues(
-        Maps.filterValues(holdings, held -> held.files > 0), figure::applyAsLong);
   }
 
   /** The attempts of a range in which a worker holds any file, and perhaps a few more. */
@@ -202,38 +191,6 @@ final class LiveFileIndex {
     return partitioning instanceof TablePartitioning.Partitioned partitioned
         ? partitioned.slices()
         : List.of(partitioning, version.files().positions().getOrDefault(attempt, new BitSet()));
-  }
-
-  /** Updates the counts of replicas after an attempt's {@link #group} has changed. */
-  void recount(Optional<AttemptFileGroup> before, Optional<AttemptFileGroup> after) {
-    if (before.isPresent() && after.isPresent()) {
-      after.get().holderLists().changedSince(before.get().holderLists()).stream()
-          .forEach(i -> recount(after.get(), i, before.get().holders(i), after.get().holders(i)));
-    } else {
-      before.ifPresent(group -> count(group, -1));
-      after.ifPresent(group -> count(group, 1));
-    }
-  }
-
-  /** Likewise, for one file. */
-  void recount(AttemptFileGroup group, int index, List<WorkerId> before, List<WorkerId> after) {
-    long size = group.get(index, AttemptFileGroup.Attribute.SIZE);
-    count(before, -1, size);
-    count(after, 1, size);
-  }
-
-  private void count(AttemptFileGroup group, int times) {
-    for (int i = 0; i < group.size(); i++) {
-      count(group.holders(i), times, group.get(i, AttemptFileGroup.Attribute.SIZE));
-    }
-  }
-
-  private void count(List<WorkerId> holders, int files, long size) {
-    for (WorkerId holder : holders) {
-      Holdings held = holdings.computeIfAbsent(holder, _ -> new Holdings());
-      held.files += files;
-      held.bytes += files * size;
-    }
   }
 
   /**

@@ -100,7 +100,7 @@ public final class TableMetadataStore {
 
   public HistoryImage historyImage() {
     return new HistoryImage(
-        historyPages.copy(), new HistoryImage.WorkerHoldings(replicaCounts(), replicaBytes()));
+        historyPages.copy(), liveFiles.holdings().image());
   }
 
   public NextVersionBuilder nextVersions() {
@@ -478,17 +478,22 @@ public final class TableMetadataStore {
 
   /** How many live files each worker holds. */
   public Map<WorkerId, Long> replicaCounts() {
-    return new TreeMap<>(liveFiles.byWorker(held -> held.files));
+    return liveFiles.holdings().files();
   }
 
   /** The size of the live files that each worker holds. */
   public Map<WorkerId, Long> replicaBytes() {
-    return new TreeMap<>(liveFiles.byWorker(held -> held.bytes));
+    return liveFiles.holdings().bytes();
+  }
+
+  /** The {@link FileDigests} of the live files that a worker holds. */
+  public List<Long> replicaDigests(WorkerId worker) {
+    return liveFiles.holdings().digestsOf(worker);
   }
 
   /** The attempts of a range in which a worker is listed for any file, in order. */
   public List<Long> attemptsOf(WorkerId worker, FileIdRange range) {
-    return liveFiles.byWorker(held -> held.files).containsKey(worker)
+    return liveFiles.holdings().holdsAny(worker)
         ? liveFiles.attemptsOf(worker, range).toList()
         : List.of();
   }
@@ -520,7 +525,7 @@ public final class TableMetadataStore {
       if (holders(file).isPresent()) {
         List<WorkerId> holders = change.apply(file, group.holders(index));
         if (!holders.equals(group.holders(index)) && changes.put(index, holders) == null) {
-          liveFiles.recount(group, index, group.holders(index), holders);
+          liveFiles.holdings().recount(group, index, group.holders(index), holders);
         }
       }
     }
@@ -585,7 +590,7 @@ public final class TableMetadataStore {
   private void noteChange(
       long attempt, Optional<AttemptFileGroup> before, boolean mayLose, boolean shared) {
     Optional<AttemptFileGroup> after = liveFiles.group(attempt);
-    liveFiles.recount(before, after);
+    liveFiles.holdings().recount(before, after);
     if (mayLose
         && !(shared
             && after

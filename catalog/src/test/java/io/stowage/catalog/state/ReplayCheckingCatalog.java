@@ -1,5 +1,14 @@
 package io.stowage.catalog.state;
 
+import com.google.common.collect.ArrayListMultimap;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileDigests;
+import io.stowage.model.table.FileId;
+import java.util.List;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
+import io.stowage.model.table.WorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -44,6 +53,9 @@ final class ReplayCheckingCatalog implements Catalog {
     CatalogState replica = new CatalogState(reloaded(state.image()));
     R reply = run(state, request);
     assertThat(run(replica, request)).isEqualTo(reply);
+    if (request instanceof CatalogCommand) {
+      checkDigests();
+    }
     byte[] after = bytes(state.image());
     assertThat(bytes(replica.image())).as("a replica's state").isEqualTo(after);
     R again = run(state, request);
@@ -56,6 +68,20 @@ final class ReplayCheckingCatalog implements Catalog {
                 request, CatalogRequestCodec.encodeReply(request, reply)))
         .isEqualTo(reply);
     return reply;
+  }
+
+  /** The digests that are kept up as holders change must be those of the live files. */
+  private void checkDigests() {
+    Multimap<WorkerId, FileId> held = ArrayListMultimap.create();
+    List<DataFile> page =
+        state.isTrusted() ? state.read(new CatalogQuery.ListLiveFiles(Optional.empty())) : List.of();
+    while (!page.isEmpty()) {
+      page.forEach(file -> file.holders().forEach(holder -> held.put(holder, file.id())));
+      page = state.read(new CatalogQuery.ListLiveFiles(Optional.of(page.getLast().id())));
+    }
+    assertThat(state.image().tableHistory.holdings().digests())
+        .containsAllEntriesOf(
+            Maps.transformValues(held.asMap(), files -> FileDigests.of(files).toList()));
   }
 
   private <R> R run(CatalogState on, CatalogRequest<R> request) {

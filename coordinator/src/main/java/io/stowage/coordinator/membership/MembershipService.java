@@ -197,7 +197,7 @@ public final class MembershipService implements CoordinatorApi {
         garbage.dead(),
         garbage.revoked(),
         garbage.recalled(),
-        garbage.suspects(),
+        garbage.suspects(), garbage.digests(),
         view.topology().workers().size());
   }
 

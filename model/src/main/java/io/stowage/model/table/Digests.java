@@ -1,13 +1,16 @@
 package io.stowage.model.table;
 
 import java.util.SplittableRandom;
-/** 64-bit digests of numbers, which tell whether two nodes know the same. They are never stored. */
+/**
+ * 64-bit digests of numbers, which tell whether two nodes know the same. The catalog's snapshots
+ * store sums of them, so the function must not change.
+ */
 public final class Digests {
   private Digests() {}
 
   /** The digest of a sequence, from that of all but its last number. The empty one has 0. */
   public static long extend(long digest, long number) {
-    return scrambled(digest ^ scrambled(number));
+    return scrambled(digest + scrambled(number));
   }
 
   private static long scrambled(long number) {

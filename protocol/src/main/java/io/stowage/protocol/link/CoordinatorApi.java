@@ -1,5 +1,6 @@
 package io.stowage.protocol.link;
 
+import io.stowage.model.table.FileDigests;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -74,6 +75,8 @@ public interface CoordinatorApi {
    * @param recalled revoked replicas of files that lack copies. One of these is deleted only if it
    *     is among {@code revoked} and has been read and found damaged.
    * @param suspects attempts whose files may have died since the last verdict
+   * @param digests the {@link FileDigests} of the live files that the worker is listed for. They
+   *     only say which files are worth asking about.
    * @param workers how many workers ask the same catalog
    */
   record DeletionVerdict(
@@ -81,11 +84,10 @@ public interface CoordinatorApi {
       List<FileId> dead,
       List<FileId> revoked,
       List<DataFile> recalled,
-      List<Long> suspects,
-      int workers) {
+      List<Long> suspects, List<Long> digests, int workers) {
     public DeletionVerdict(
         long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects) {
-      this(asOf, dead, revoked, List.of(), suspects, 1);
+      this(asOf, dead, revoked, List.of(), suspects, new FileDigests().toList(), 1);
     }
   }
 

@@ -180,7 +180,7 @@ public final class MembershipMessageCodec {
         .setDead(FileMessageCodec.encodeIds(verdict.dead()))
         .setRevoked(FileMessageCodec.encodeIds(verdict.revoked()))
         .setRecalled(FileMessageCodec.encodeFiles(verdict.recalled()))
-        .addAllSuspects(verdict.suspects())
+        .addAllSuspects(verdict.suspects()).addAllDigests(verdict.digests())
         .setWorkers(verdict.workers())
         .build();
   }
@@ -191,7 +191,7 @@ public final class MembershipMessageCodec {
         FileMessageCodec.decode(message.getDead()),
         FileMessageCodec.decode(message.getRevoked()),
         FileMessageCodec.decode(message.getRecalled()),
-        message.getSuspectsList(),
+        message.getSuspectsList(), message.getDigestsList(),
         message.getWorkers());
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.worker.membership;
 
+import io.stowage.model.table.FileDigests;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -20,8 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the files that a worker no longer needs. It reports files to the catalog, and deletes
  * those that the catalog declares dead. Files of attempts that the catalog suspects of having
- * garbage are reported at once, and all others in a slow sweep. So the load on the catalog depends
- * on how much a cluster drops, and not on how much it stores.
+ * garbage are reported at once, and others in a slow {@link FileSweep}, as far as their digests differ
+ * from the catalog's. So the load on the catalog depends on how much a cluster drops, and not on how
+ * much it stores. A digest deletes nothing: only a verdict on a named file does.
  */
 final class FileGarbageCollector {
   private static final int PAGE_FILES = 500;
@@ -44,7 +46,8 @@ final class FileGarbageCollector {
   /** Recalled replicas that could not be read. They are tried again once all others have been. */
   private final Set<FileId> unreadable = new HashSet<>();
 
-  private List<FileId> unreported = List.of();
+  private FileSweep sweep = new FileSweep(List.of());
+ private FileDigests listed = new FileDigests();
   private Set<Long> suspects = Set.of();
   private long asOf;
   private int workers = 1;
@@ -68,18 +71,16 @@ final class FileGarbageCollector {
    */
   Duration step() {
     confirm();
-    List<FileId> listing =
-        unreported.isEmpty() || !suspects.isEmpty() ? inventory.list() : List.of();
-    if (unreported.isEmpty()) {
-      unreported = listing;
+    List<FileId> listing = sweep.hasEnded() || !suspects.isEmpty() ? inventory.list() : List.of();
+    if (sweep.hasEnded()) {
+      sweep = new FileSweep(listing);
     }
     int pageFiles = Math.min(PAGE_FILES, Math.ceilDiv(CLUSTER_PAGE_FILES, workers));
-    int count = Math.min(pageFiles, unreported.size());
+    List<FileId> swept = sweep.page(pageFiles, listed);
     // The catalog credits the worker with what it shows, and the listing may be old.
-    List<FileId> swept = unreported.stream().limit(count).filter(inventory::has).toList();
     List<FileId> page =
         Stream.concat(
-                swept.stream(),
+                swept.stream().filter(inventory::has),
                 listing.stream()
                     .filter(file -> suspects.contains(file.attempt()))
                     .limit(MOST_SUSPECTED_FILES))
@@ -90,7 +91,8 @@ final class FileGarbageCollector {
         coordinators.ask(link -> link.findGarbage(member, asOf, page, numbers));
     witnessed.verified(numbers, verdict.asOf());
     asOf = verdict.asOf();
-    unreported = unreported.subList(count, unreported.size());
+    sweep.pass(swept, pageFiles);
+ listed = FileDigests.fromList(verdict.digests());
     boolean missedMuch =
         delete(verdict.dead()).stream().filter(file -> !suspects.contains(file.attempt())).count()
             > pageFiles / 10;

@@ -1,5 +1,6 @@
 package io.stowage.worker.membership;
 
+import io.stowage.model.table.FileDigests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -209,7 +210,21 @@ class WorkerMembershipStateMachineTest {
   }
 
   @Test
-  void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
+  void showsOnlyTheNeighboursOfAStrayFileOnceItHasTheCatalogsDigests() {
+    List<FileId> files =
+        LongStream.range(0, 2000).mapToObj(attempt -> new FileId(attempt, 0, 0)).toList();
+    FileId stray = files.get(1234);
+    List<Long> listed =
+        FileDigests.of(files.stream().filter(file -> !file.equals(stray)).toList()).toList();
+    var quiet = new DeletionVerdict(5, List.of(), List.of(), List.of(), List.of(), listed, 1);
+
+    follow(steward(inventoryOf(files)), FIRST, CURRENT, quiet, quiet, quiet, quiet, quiet, quiet);
+
+    assertThat(pages).extracting(List::size).containsExactly(500, 64, 0, 0, 64, 0);
+    assertThat(pages.get(1)).contains(stray).isEqualTo(pages.get(4));
+  }
+
+  @Test void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
     DeletionVerdict givenUp =
         new DeletionVerdict(5, List.of(), List.of(new FileId(1, 0, 0)), List.of());
     follow(
@@ -273,7 +288,7 @@ class WorkerMembershipStateMachineTest {
                 store, _ -> CompletableFuture.completedFuture(ids.subList(1, 3)))),
         FIRST,
         CURRENT,
-        new DeletionVerdict(5, List.of(), ids.subList(0, 2), files, List.of(), 1),
+        new DeletionVerdict(5, List.of(), ids.subList(0, 2), files, List.of(), new FileDigests().toList(), 1),
         "reinstated",
         "confirmed");
     assertThat(reinstated).containsExactly(ids.get(0));

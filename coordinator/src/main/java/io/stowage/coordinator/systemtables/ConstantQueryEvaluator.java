@@ -46,7 +46,7 @@ public final class ConstantQueryEvaluator {
   }
 
   /** An expression with one row's values in place of its columns. */
-  static Expr at(Expr expr, List<Column> columns, List<Value> row) {
+  private static Expr at(Expr expr, List<Column> columns, List<Value> row) {
     return expr.substitute(column -> new Literal(row.get(columns.indexOf(column)), column.type()));
   }
 

@@ -29,7 +29,8 @@ final class SystemTableRowCollector {
   private static final int ROWS_BETWEEN_SORTS = 1000;
 
   private final Scan scan;
-  private final Limit limit;
+  private final RowBatchFilter filter;
+ private final Limit limit;
   private final boolean inOrder;
   private final SystemTableReadLimiter.Reader reader;
 
@@ -39,38 +40,28 @@ final class SystemTableRowCollector {
   private List<List<Value>> rows = new ArrayList<>();
   private long bytes;
 
-  /** Whether a worker has to decide the filter for some row. */
-  private boolean undecided;
-
   /** {@code inOrder} says that rows come in the order of the limit. */
   SystemTableRowCollector(
       SystemTablePushdown pushdown, boolean inOrder, SystemTableReadLimiter.Reader reader) {
     this.reader = reader;
     this.earlierBytes = reader.heldBytes();
     this.scan = pushdown.scan();
-    this.limit = pushdown.limit();
+    this.filter = new RowBatchFilter(scan);
+ this.limit = pushdown.limit();
     this.inOrder = inOrder;
   }
 
   LogicalPlan collect(Stream<List<Value>> candidates) {
-    var _ = candidates.filter(this::mayPass).anyMatch(this::addAndIsEnough);
+    var _ = filter.apply(candidates).anyMatch(this::addAndIsEnough);
     LogicalPlan values = LogicalPlan.of(new Values(scan.columns(), rows));
-    return undecided ? LogicalPlan.of(new Filter(scan.filter()), values) : values;
-  }
-
-  private boolean mayPass(List<Value> row) {
-    RowSizeAndCancellationGuard.checkCancelled();
-    Expr verdict =
-        ExpressionSimplifier.condition(
-            ConstantQueryEvaluator.at(scan.filter(), scan.columns(), row));
-    undecided |= !(verdict instanceof Literal);
-    return !(verdict instanceof Literal) || verdict.equals(Literal.TRUE);
+    return filter.isUndecided() ? LogicalPlan.of(new Filter(scan.filter()), values) : values;
   }
 
   private boolean addAndIsEnough(List<Value> row) {
-    rows.add(row);
+    RowSizeAndCancellationGuard.checkCancelled();
+ rows.add(row);
     bytes += weight(row);
-    if (!undecided && (rows.size() - ROWS_BETWEEN_SORTS) / 2 >= limit.end()) {
+    if (!filter.isUndecided() && (rows.size() - ROWS_BETWEEN_SORTS) / 2 >= limit.end()) {
       rows =
           new ArrayList<>(
               ConstantQueryEvaluator.sorted(limit.order(), scan.columns(), rows)
@@ -85,7 +76,7 @@ final class SystemTableRowCollector {
               .formatted(MOST_BYTES >> 20, scan.table()));
     }
     reader.hold(earlierBytes + bytes);
-    return inOrder && !undecided && rows.size() >= limit.end();
+    return inOrder && !filter.isUndecided() && rows.size() >= limit.end();
   }
 
   private static long weight(List<Value> row) {

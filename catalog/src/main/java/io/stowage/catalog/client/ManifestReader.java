@@ -1,18 +1,16 @@
 package io.stowage.catalog.client;
 
-import io.stowage.model.table.FileSelection;
-import java.util.OptionalLong;
-import io.stowage.catalog.reply.UnlistedFiles;
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.common.collect.Maps;
-import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -20,10 +18,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.TreeMap;
 
 /** Reads the pages of a table's files, and puts them together. */
 public final class ManifestReader {
@@ -82,7 +79,9 @@ public final class ManifestReader {
             (name, own) ->
                 new TableManifest.LayoutFiles(own, remainders.getOrDefault(name, Set.of())));
     return Optional.of(
-        new Listing(new TableManifest(first.manifest().table(), files, layouts).inPartitionOrder(), unchanged ? OptionalLong.of(first.holdersDigest()) : OptionalLong.empty()));
+        new Listing(
+            new TableManifest(first.manifest().table(), files, layouts).inPartitionOrder(),
+            unchanged ? OptionalLong.of(first.holdersDigest()) : OptionalLong.empty()));
   }
 
   private void add(TableManifest page) {

@@ -25,7 +25,8 @@ public sealed interface BeginReply {
       Optional<Table> target,
       long topologyVersion,
       long maxTempBytes,
-      Map<String, UnlistedFiles> unlisted) implements BeginReply {}
+      Map<String, UnlistedFiles> unlisted)
+      implements BeginReply {}
 
   /**
    * Since the plan was made, these tables were changed or dropped, or the user lost the right to

@@ -26,4 +26,5 @@ public record GarbageFileList(
     List<FileId> revoked,
     List<DataFile> recalled,
     List<FileId> unlisted,
-    List<Long> suspects, List<Long> digests) {}
+    List<Long> suspects,
+    List<Long> digests) {}

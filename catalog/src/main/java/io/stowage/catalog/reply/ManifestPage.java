@@ -9,4 +9,5 @@ import java.util.Optional;
  * @param next empty on the last page
  * @param holdersDigest as in {@link UnlistedFiles}, when this page was made
  */
-public record ManifestPage(TableManifest manifest, Optional<ManifestPosition> next, long holdersDigest) {}
+public record ManifestPage(
+    TableManifest manifest, Optional<ManifestPosition> next, long holdersDigest) {}

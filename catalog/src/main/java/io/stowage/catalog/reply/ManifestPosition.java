@@ -18,13 +18,15 @@ public record ManifestPosition(
     String key,
     String table,
     long version,
-    List<String> layouts, FileSelection selection,
+    List<String> layouts,
+    FileSelection selection,
     int part,
     long attempt,
     int index) {
   /** Another place in the same version. */
   public ManifestPosition at(int otherPart, long otherAttempt, int otherIndex) {
-    return new ManifestPosition(key, table, version, layouts, selection, otherPart, otherAttempt, otherIndex);
+    return new ManifestPosition(
+        key, table, version, layouts, selection, otherPart, otherAttempt, otherIndex);
   }
 
   public ManifestPosition selecting(FileSelection other) {

@@ -1,8 +1,9 @@
 package io.stowage.catalog.reply;
 
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
-import io.stowage.model.type.Value;
+
 /**
  * Stands for the files of a pinned table that has too many to list them unasked.
  *

@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobAttempt;
@@ -9,8 +8,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.reply.BeginReply;
-import io.stowage.catalog.reply.ManifestPage;
-import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.NamespaceReader;
@@ -29,7 +27,6 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -193,13 +190,15 @@ final class AttemptStarter {
     ManifestPager pager = ManifestPager.forOneReply();
     for (JobAttempt.PinnedInput input : attempt.inputs()) {
       String table = StorageKeys.nameOf(input.table());
-      ManifestPager.Opening opening = tables.openPinned(
+      ManifestPager.Opening opening =
+          tables.openPinned(
               input.key(),
               table,
               attempt.number(),
               layout -> readWriteSet.readsLayout(table, layout),
               pager);
-      inputs.put(table, opening.manifest()); opening.unlisted().ifPresent(files -> unlisted.put(table, files));
+      inputs.put(table, opening.manifest());
+      opening.unlisted().ifPresent(files -> unlisted.put(table, files));
     }
 
     return new BeginReply.Begun(

@@ -314,7 +314,7 @@ final class ReplicaTracker {
             .toList();
     long asOf = sequence.last();
     List<Long> hinted = suspended ? List.of() : suspects;
- List<Long> digests = tables.replicaDigests(worker);
+    List<Long> digests = tables.replicaDigests(worker);
     return () ->
         new GarbageFileList(
             asOf,
@@ -322,7 +322,8 @@ final class ReplicaTracker {
             expendable,
             recalled,
             unbarred.stream().filter(file -> isUnlisted(worker, holdersOf.apply(file))).toList(),
-            hinted, digests);
+            hinted,
+            digests);
   }
 
   /**

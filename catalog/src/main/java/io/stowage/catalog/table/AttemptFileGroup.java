@@ -1,8 +1,5 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.table.FileSelection;
-import java.util.function.IntPredicate;
-import java.util.Set;
 import com.google.common.collect.Lists;
 import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.layout.Layout;
@@ -12,6 +9,7 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import java.util.BitSet;
@@ -22,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
 /**

@@ -1,7 +1,7 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.table.Digests;
 import io.stowage.catalog.paging.PackedColumns;
+import io.stowage.model.table.Digests;
 import io.stowage.model.table.WorkerId;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -31,7 +31,8 @@ final class FileHolderBlock {
     long hash = 0;
     for (int i = 0; i < files; i++) {
       hash = Digests.extend(hash, starts[i + 1]);
-      if (starts[i + 1] > starts[i]) { fewest = Math.min(fewest, starts[i + 1] - starts[i]);
+      if (starts[i + 1] > starts[i]) {
+        fewest = Math.min(fewest, starts[i + 1] - starts[i]);
       }
     }
     fewestHolders = (int) fewest;
@@ -39,8 +40,9 @@ final class FileHolderBlock {
     BitSet any = new BitSet();
     for (long worker : workers) {
       any.set((int) worker);
- hash = Digests.extend(hash, WorkerNumbers.hashOf((int) worker)); }
- digest = hash;
+      hash = Digests.extend(hash, WorkerNumbers.hashOf((int) worker));
+    }
+    digest = hash;
     anyHolders = workers.length > MOST_UNINDEXED_REPLICAS ? (BitSet) any.clone() : null;
   }
 
@@ -93,9 +95,10 @@ final class FileHolderBlock {
   }
 
   long digest() {
- return digest; }
+    return digest;
+  }
 
- int fewestHolders() {
+  int fewestHolders() {
     return fewestHolders;
   }
 
@@ -151,8 +154,10 @@ final class FileHolderBlock {
     return changed;
   }
 
-  /** Where the holders of each file begin among the {@link #workers}, and where the last ones end. */
- int[] starts() {
+  /**
+   * Where the holders of each file begin among the {@link #workers}, and where the last ones end.
+   */
+  int[] starts() {
     return lists.ints(STARTS, 0, files + 1);
   }
 

@@ -1,7 +1,7 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.table.Digests;
 import com.google.common.collect.Lists;
+import io.stowage.model.table.Digests;
 import io.stowage.model.table.WorkerId;
 import java.util.AbstractList;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package io.stowage.catalog.table;
 
-import java.util.List;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.model.table.WorkerId;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -13,5 +13,6 @@ public record HistoryImage(PagedSortedMap pages, WorkerHoldings holdings) {
       new HistoryImage(new PagedSortedMap(), new WorkerHoldings(Map.of(), Map.of(), Map.of()));
 
   /** The number, the size and the {@link FileDigests} of the live files on each worker. */
-  public record WorkerHoldings(Map<WorkerId, Long> files, Map<WorkerId, Long> bytes, Map<WorkerId, List<Long>> digests) {}
+  public record WorkerHoldings(
+      Map<WorkerId, Long> files, Map<WorkerId, Long> bytes, Map<WorkerId, List<Long>> digests) {}
 }

@@ -1,7 +1,6 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.model.layout.TablePartitioning;
@@ -22,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -52,7 +50,8 @@ final class LiveFileIndex {
     if (!image.holdings().digests().keySet().equals(image.holdings().files().keySet())) {
       // An earlier release stored no digests.
       holdings = new WorkerHoldingCounter();
-      attemptsIn(FileIdRange.ALL).forEach(attempt -> holdings.recount(Optional.empty(), group(attempt)));
+      attemptsIn(FileIdRange.ALL)
+          .forEach(attempt -> holdings.recount(Optional.empty(), group(attempt)));
     }
   }
 

@@ -1,15 +1,15 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.table.FileSelection;
-import io.stowage.catalog.reply.UnlistedFiles;
-import io.stowage.model.type.Value;
 import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -46,7 +46,8 @@ public final class ManifestPager {
   static TableManifest whole(
       TableVersionSet versionSet, TableVersion version, Predicate<String> wanted) {
     return new ManifestPager(Long.MAX_VALUE)
-        .page(versionSet, version, start(version.table().name(), version, wanted), 0).manifest();
+        .page(versionSet, version, start(version.table().name(), version, wanted), 0)
+        .manifest();
   }
 
   /** The first page of a version, with the second layouts whose names are {@code wanted}. */
@@ -95,11 +96,13 @@ public final class ManifestPager {
         .map(version -> page(versionSet, version, from));
   }
 
-  private ManifestPage page(TableVersionSet versionSet, TableVersion version, ManifestPosition from) {
+  private ManifestPage page(
+      TableVersionSet versionSet, TableVersion version, ManifestPosition from) {
     return page(versionSet, version, from, versionSet.holdersDigest(version));
   }
 
-  private ManifestPage page(TableVersionSet versionSet, TableVersion version, ManifestPosition from, long holdersDigest) {
+  private ManifestPage page(
+      TableVersionSet versionSet, TableVersion version, ManifestPosition from, long holdersDigest) {
     List<SecondLayout> layouts =
         from.layouts().stream().map(version.table()::secondLayout).toList();
     List<List<DataFile>> parts =

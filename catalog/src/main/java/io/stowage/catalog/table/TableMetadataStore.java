@@ -10,7 +10,6 @@ import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.Copyset;
-import io.stowage.catalog.reply.ManifestPage;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
@@ -99,8 +98,7 @@ public final class TableMetadataStore {
   }
 
   public HistoryImage historyImage() {
-    return new HistoryImage(
-        historyPages.copy(), liveFiles.holdings().image());
+    return new HistoryImage(historyPages.copy(), liveFiles.holdings().image());
   }
 
   public NextVersionBuilder nextVersions() {

@@ -1,7 +1,5 @@
 package io.stowage.catalog.table;
 
-import org.jspecify.annotations.Nullable;
-import io.stowage.model.type.Value;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.TableGoals;
@@ -11,6 +9,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.Value;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +20,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One state of a table, with its own files and those of its second layouts. It is immutable. */
 public final class TableVersion {
@@ -43,7 +43,7 @@ public final class TableVersion {
   private final DeletionVectorIndex deletionVectors;
   private final SortedMap<String, LayoutFileSets> layouts;
   private final Optional<Scheme> formerCuts;
- private volatile @Nullable List<Value> subpartitions;
+  private volatile @Nullable List<Value> subpartitions;
 
   TableVersion(
       Table table,

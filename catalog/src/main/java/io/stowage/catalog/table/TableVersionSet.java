@@ -1,6 +1,5 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.table.Digests;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.job.TableGoals;
@@ -8,6 +7,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Digests;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;

@@ -1,15 +1,16 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.FileDigests;
+import io.stowage.model.table.WorkerId;
 import java.util.Arrays;
 import java.util.BitSet;
-import io.stowage.model.table.FileDigests;
-import java.util.function.Function;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.TreeMap;
-import io.stowage.model.table.WorkerId;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
 /** Keeps the number, the size and the {@link FileDigests} of the live files on each worker. */
 final class WorkerHoldingCounter {
   private static final class Holdings {
@@ -41,7 +42,8 @@ final class WorkerHoldingCounter {
   }
 
   HistoryImage.WorkerHoldings image() {
-    return new HistoryImage.WorkerHoldings(files(), bytes(), byWorker(held -> held.digests.toList()));
+    return new HistoryImage.WorkerHoldings(
+        files(), bytes(), byWorker(held -> held.digests.toList()));
   }
 
   /** For each worker that holds any, in order. */

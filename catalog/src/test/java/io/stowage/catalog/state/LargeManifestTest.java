@@ -1,12 +1,7 @@
 package io.stowage.catalog.state;
 
-import io.stowage.model.table.FileSelection;
-import java.util.OptionalLong;
-import io.stowage.catalog.node.RegisteredWorker;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
-import io.stowage.catalog.request.ReplicaReport;
-import static java.util.Objects.requireNonNull;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
@@ -17,11 +12,14 @@ import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
@@ -30,6 +28,7 @@ import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
@@ -43,6 +42,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -99,7 +99,8 @@ class LargeManifestTest {
   void theDigestOfHoldersChangesWithThemAndOnlyThen() {
     BeginReply.Begun begun = s.start("out", "t").begun();
     long digest = requireNonNull(begun.unlisted().get("t")).holdersDigest();
-    assertThat(listed(s.start("other", "t").begun()).orElseThrow().holdersDigest()).hasValue(digest);
+    assertThat(listed(s.start("other", "t").begun()).orElseThrow().holdersDigest())
+        .hasValue(digest);
     RegisteredWorker third = catalog.topology().worker(w(2)).orElseThrow();
     List<FileId> file = List.of(whole().files().get(FILES / 2).id());
     catalog.call(

@@ -1,28 +1,28 @@
 package io.stowage.catalog.state;
 
-import com.google.common.collect.ArrayListMultimap;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.model.table.DataFile;
-import io.stowage.model.table.FileDigests;
-import io.stowage.model.table.FileId;
-import java.util.List;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Multimap;
-import io.stowage.model.table.WorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileDigests;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -74,7 +74,9 @@ final class ReplayCheckingCatalog implements Catalog {
   private void checkDigests() {
     Multimap<WorkerId, FileId> held = ArrayListMultimap.create();
     List<DataFile> page =
-        state.isTrusted() ? state.read(new CatalogQuery.ListLiveFiles(Optional.empty())) : List.of();
+        state.isTrusted()
+            ? state.read(new CatalogQuery.ListLiveFiles(Optional.empty()))
+            : List.of();
     while (!page.isEmpty()) {
       page.forEach(file -> file.holders().forEach(holder -> held.put(holder, file.id())));
       page = state.read(new CatalogQuery.ListLiveFiles(Optional.of(page.getLast().id())));

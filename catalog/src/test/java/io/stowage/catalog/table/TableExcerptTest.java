@@ -1,13 +1,10 @@
 package io.stowage.catalog.table;
 
-import java.util.stream.Collectors;
-import io.stowage.model.table.FileSelection;
-import java.util.stream.IntStream;
-import io.stowage.catalog.reply.ManifestPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -18,6 +15,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -32,6 +30,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A change must make the same of an excerpt as older members make of the whole manifest. */
@@ -86,7 +86,8 @@ class TableExcerptTest {
       for (int step = 0; step < 50; step++) {
         apply(random.nextInt(20) == 0 ? alterFields(manifest().table()) : randomChange(manifest()));
         checkRandomSelection();
- if (random.nextInt(10) == 0) { var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
+        if (random.nextInt(10) == 0) {
+          var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
           tables =
               new TableMetadataStore(
                   Map.of("t", new TableVersionSetFormat.Decoder().decode(saved)),
@@ -105,11 +106,15 @@ class TableExcerptTest {
     TableVersion version = versions.current().orElseThrow();
     List<Value> subpartitions = version.subpartitions(versions::group);
     assertThat(subpartitions)
-        .containsAll(manifest().files().stream().flatMap(file -> file.subpartition().stream()).toList());
+        .containsAll(
+            manifest().files().stream().flatMap(file -> file.subpartition().stream()).toList());
     Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), 1 + random.nextInt(12));
     var selection =
         new FileSelection(
-            Optional.of(subpartitions.stream().filter(_ -> random.nextBoolean()).collect(Collectors.toSet()))
+            Optional.of(
+                    subpartitions.stream()
+                        .filter(_ -> random.nextBoolean())
+                        .collect(Collectors.toSet()))
                 .filter(_ -> random.nextInt(4) > 0),
             IntStream.range(0, cuts.partitions())
                 .filter(_ -> random.nextInt(3) > 0)
@@ -117,7 +122,14 @@ class TableExcerptTest {
                 .toList());
     var start =
         new ManifestPosition(
-            "t", "t", version.number(), List.copyOf(manifest().layouts().keySet()), selection, 0, 0, 0);
+            "t",
+            "t",
+            version.number(),
+            List.copyOf(manifest().layouts().keySet()),
+            selection,
+            0,
+            0,
+            0);
     assertThat(ManifestPager.forOneReply().next(versions, start).orElseThrow().manifest().files())
         .isEqualTo(manifest().listing(selection).files());
   }

@@ -2,7 +2,6 @@ package io.stowage.coordinator.catalogclient;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
-import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobFilter;
@@ -235,7 +234,7 @@ public final class JobCatalogClient {
 
   /** Begins an attempt. This takes one log entry, even for a job that was not yet recorded. */
   public BeginReply begin(JobReadWriteSet readWriteSet) {
-    
+
     if (sent) {
       return submit()
           .<BeginReply>map(BeginReply.Superseded::new)

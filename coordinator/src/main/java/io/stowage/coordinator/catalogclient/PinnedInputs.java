@@ -1,16 +1,18 @@
 package io.stowage.coordinator.catalogclient;
 
+import static java.util.Objects.requireNonNull;
+
 import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.model.table.FileSelection;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import io.stowage.model.table.Table;
-import io.stowage.model.table.TableManifest;
 import java.util.TreeMap;
-import io.stowage.catalog.reply.UnlistedFiles;
-import io.stowage.model.type.Value;
-import static java.util.Objects.requireNonNull;
+
 /**
  * The versions that an attempt has pinned. Each is pinned whole, but its files are listed only as
  * far as they are asked for.

@@ -2,20 +2,21 @@ package io.stowage.coordinator.catalogclient;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import io.stowage.catalog.client.Catalog;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.time.Duration;
-import io.stowage.model.table.FileSelection;
 import com.google.common.primitives.Ints;
-import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.ManifestReader;
-import java.util.Map;
+import io.stowage.catalog.reply.ManifestPosition;
+import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.catalog.table.MetadataSize;
+import io.stowage.model.table.FileSelection;
+import io.stowage.model.table.TableManifest;
+import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import io.stowage.model.table.TableManifest;
-import io.stowage.catalog.reply.UnlistedFiles;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+
 /**
  * The lists of files that a coordinator's jobs have read lately. Jobs that want the same files of
  * the same version share one decoded list, for as long as those have the same holders.

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.SourceObject;
@@ -12,6 +11,7 @@ import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingCatalog;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
+import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.request.JobSettings;
@@ -55,7 +55,8 @@ record CoordinatorContext(
     MemoryAdmissionController memoryAdmission,
     ExchangeRequestBudget exchangeRequests,
     SystemTableReadLimiter largeReads,
-    BatchedJobRequests batchedRequests, SharedFileLists fileLists,
+    BatchedJobRequests batchedRequests,
+    SharedFileLists fileLists,
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
     WorkloadProfileUpdater workload,

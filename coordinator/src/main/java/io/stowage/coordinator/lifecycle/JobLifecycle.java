@@ -1,8 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.Map;
-import io.stowage.coordinator.catalogclient.PinnedInputs;
-import io.stowage.model.table.TableManifest;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
@@ -19,6 +16,7 @@ import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.engine.JobTermsAttemptExecution;
 import io.stowage.coordinator.engine.PoisonJobDetector;
@@ -39,11 +37,13 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.scheduling.SchedulingClass;
+import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.engine.ExecutionEngine;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -368,8 +368,9 @@ final class JobLifecycle {
         context.attemptContext(
             poisonDetector.watching(engine, context.clusterView()::topology),
             isJob() ? begun.attempt() : AttemptContext.unlistedAttempt(),
-            inputs.get(), metrics);
- attemptContext.listFrom(pinned);
+            inputs.get(),
+            metrics);
+    attemptContext.listFrom(pinned);
     isolation.begun(begun.attempt());
     jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
     try {

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
@@ -20,6 +19,7 @@ import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingCatalog;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
+import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.membership.ClusterView;
@@ -135,7 +135,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new MemoryAdmissionController(capacity, System::nanoTime),
             new ExchangeRequestBudget(),
             new SystemTableReadLimiter(LARGE_READ_PATIENCE, LARGE_READ_ROOM_BYTES),
-            new BatchedJobRequests(this.catalog), new SharedFileLists(this.catalog),
+            new BatchedJobRequests(this.catalog),
+            new SharedFileLists(this.catalog),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
             new WorkloadProfileUpdater(this.catalog),

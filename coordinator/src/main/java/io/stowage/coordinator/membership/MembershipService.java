@@ -197,7 +197,8 @@ public final class MembershipService implements CoordinatorApi {
         garbage.dead(),
         garbage.revoked(),
         garbage.recalled(),
-        garbage.suspects(), garbage.digests(),
+        garbage.suspects(),
+        garbage.digests(),
         view.topology().workers().size());
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
@@ -13,6 +12,7 @@ import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.adaptive.FinishedStageListener;
 import io.stowage.coordinator.adaptive.ResultPartReader;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -88,7 +88,7 @@ public final class AttemptContext implements AutoCloseable {
   private final JobMetricsCollector metrics;
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
   private Optional<PinnedInputs> pinnedInputs = Optional.empty();
- private Optional<ExternalSink> sink = Optional.empty();
+  private Optional<ExternalSink> sink = Optional.empty();
   private List<WrittenObject> writtenOutside = List.of();
 
   public AttemptContext(

@@ -1,8 +1,8 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.admission.JobDemand;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.model.table.View;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +12,8 @@ import java.util.Optional;
  *
  * @param files those that its inputs must list
  */
-public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, PinnedInputs.Selector files, Body body) {
+public record PlannedStatement(
+    JobReadWriteSet readWriteSet, JobDemand demand, PinnedInputs.Selector files, Body body) {
   PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, Body body) {
     this(readWriteSet, demand, PinnedInputs.Selector.ALL, body);
   }
@@ -38,7 +39,9 @@ public record PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, P
         ? this
         : new PlannedStatement(
             readWriteSet,
-            demand, files, attemptContext -> {
+            demand,
+            files,
+            attemptContext -> {
               attemptContext.noteOutsideSources(sources);
               return body.run(attemptContext);
             });

@@ -323,9 +323,7 @@ public record PlanningSnapshot(
   }
 
   private OptimizerSettings forUser(OptimizerSettings wanted) {
-    return wanted
-        .withHiddenBounds(withHiddenBounds())
-        .withClosedTables(Set.copyOf(closed));
+    return wanted.withHiddenBounds(withHiddenBounds()).withClosedTables(Set.copyOf(closed));
   }
 
   private PlanWithReplanSettings plan(

@@ -1,23 +1,23 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.table.FileSelection;
-import io.stowage.model.plan.LogicalQuery;
-import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobDemand;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.NamedSubpartition;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -73,7 +73,8 @@ record ReplaceSubpartitionPlanner(
       }
       FileSelection dropped =
           subpartitions
-              .filter(all -> !table.layout().subpartitioning().orElseThrow().mayBeStale(all.stream()))
+              .filter(
+                  all -> !table.layout().subpartitioning().orElseThrow().mayBeStale(all.stream()))
               .map(all -> FileSelection.of(all.stream().filter(named::names).toList()))
               .orElse(FileSelection.ALL);
       return scanned.scansOf(table).findAny().isPresent() ? dropped.or(read) : dropped;

@@ -73,7 +73,8 @@ final class RowChangePlanner {
     return new PlannedStatement(
         new JobReadWriteSet(
             snapshot.pinning(statement.table(), checked().assumptions()), statement.writes()),
-        JobDemand.of(checked().plan(), snapshot.cluster().workers()), snapshot.filesScannedBy(query.query()),
+        JobDemand.of(checked().plan(), snapshot.cluster().workers()),
+        snapshot.filesScannedBy(query.query()),
         context -> run(context, answer));
   }
 

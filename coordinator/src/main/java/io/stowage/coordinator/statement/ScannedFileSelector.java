@@ -1,19 +1,20 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.table.FileSelection;
-import java.util.List;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
+import io.stowage.coordinator.taskplanning.SubpartitionPruning;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
-import java.util.Optional;
-import io.stowage.optimizer.prune.PartitionPruning;
-import io.stowage.coordinator.catalogclient.PinnedInputs;
-import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.plan.Scan;
-import java.util.Set;
-import java.util.stream.Stream;
-import io.stowage.coordinator.taskplanning.SubpartitionPruning;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
+import io.stowage.optimizer.prune.PartitionPruning;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
 /**
  * Selects the files that can have a row which passes the filter of any scan of a query. The query
  * has the same result over those as over all, so they serve every plan of it: a plain plan, a
@@ -25,7 +26,7 @@ record ScannedFileSelector(List<Scan> scans, Set<String> hiddenBounds)
     implements PinnedInputs.Selector {
   static final ScannedFileSelector NO_SCANS = new ScannedFileSelector(List.of(), Set.of());
 
- static ScannedFileSelector of(LogicalQuery query, Set<String> hiddenBounds) {
+  static ScannedFileSelector of(LogicalQuery query, Set<String> hiddenBounds) {
     return new ScannedFileSelector(
         query
             .nodes()

@@ -449,7 +449,9 @@ public final class StatementPlanner {
             snapshot.pinningIfNeeded(statement, inputs),
             statement.writes(),
             snapshot.purpose(mayInheritBounds)),
-        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()), snapshot.filesScannedBy(query), attemptContext -> {
+        JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()),
+        snapshot.filesScannedBy(query),
+        attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);
 
           if (couldReadSecondLayouts(statement)) {

@@ -18,7 +18,8 @@ record StoredValueGuard(Catalog catalog, UserIdentity user, Table table) {
     }
     return new PlannedStatement(
         planned.readWriteSet(),
-        planned.demand(), planned.files(),
+        planned.demand(),
+        planned.files(),
         attempt -> {
           try {
             return planned.body().run(attempt);

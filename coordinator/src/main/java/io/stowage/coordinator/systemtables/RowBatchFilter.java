@@ -1,23 +1,24 @@
 package io.stowage.coordinator.systemtables;
 
-import java.util.Arrays;
-import io.stowage.columns.vector.Batch;
-import io.stowage.columns.expression.CompiledFilter;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ImmutableList;
-import java.util.stream.IntStream;
-import java.util.Iterator;
 import com.google.common.collect.Iterators;
-import java.util.List;
 import com.google.common.collect.Lists;
+import io.stowage.columns.expression.CompiledFilter;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.error.StowageException;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import com.google.common.base.Suppliers;
 import io.stowage.model.type.Value;
-import io.stowage.columns.vector.Vector;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
 /** Applies a scan's filter to rows on the coordinator, with the kernels that workers use. */
 final class RowBatchFilter {
   private static final int MOST_ROWS = 1024;

@@ -2,8 +2,6 @@ package io.stowage.coordinator.systemtables;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Limit;
@@ -11,7 +9,6 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.type.Value;
-import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,7 +27,7 @@ final class SystemTableRowCollector {
 
   private final Scan scan;
   private final RowBatchFilter filter;
- private final Limit limit;
+  private final Limit limit;
   private final boolean inOrder;
   private final SystemTableReadLimiter.Reader reader;
 
@@ -47,7 +44,7 @@ final class SystemTableRowCollector {
     this.earlierBytes = reader.heldBytes();
     this.scan = pushdown.scan();
     this.filter = new RowBatchFilter(scan);
- this.limit = pushdown.limit();
+    this.limit = pushdown.limit();
     this.inOrder = inOrder;
   }
 
@@ -59,7 +56,7 @@ final class SystemTableRowCollector {
 
   private boolean addAndIsEnough(List<Value> row) {
     RowSizeAndCancellationGuard.checkCancelled();
- rows.add(row);
+    rows.add(row);
     bytes += weight(row);
     if (!filter.isUndecided() && (rows.size() - ROWS_BETWEEN_SORTS) / 2 >= limit.end()) {
       rows =

@@ -103,7 +103,9 @@ public final class SubpartitionPruning {
   private static Optional<Set<Value>> passing(
       Scan scan, Table table, List<Value> values, boolean all) {
     Optional<Subpartitioning> by = table.layout().subpartitioning();
-    if (by.isEmpty() || scan.filter().equals(Literal.TRUE) || by.get().mayBeStale(values.stream())) {
+    if (by.isEmpty()
+        || scan.filter().equals(Literal.TRUE)
+        || by.get().mayBeStale(values.stream())) {
       return Optional.empty();
     }
     if (values.isEmpty()) {

@@ -1,6 +1,5 @@
 package io.stowage.model.table;
 
-import java.util.SplittableRandom;
 /**
  * 64-bit digests of numbers, which tell whether two nodes know the same. The catalog's snapshots
  * store sums of them, so the function must not change.

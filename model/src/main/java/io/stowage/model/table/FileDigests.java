@@ -3,6 +3,7 @@ package io.stowage.model.table;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+
 /**
  * The digests of a set of files, one for each of some buckets. Two sets whose digests of a bucket
  * are equal have the same files in it. Neighbouring attempts share a bucket, so the jobs that are

@@ -1,19 +1,18 @@
 package io.stowage.model.table;
 
-import java.util.Collections;
-import java.util.stream.Collectors;
-import java.util.LinkedHashSet;
-import java.util.Collection;
-
 import io.stowage.model.layout.Layout;
-import java.util.List;
-import java.util.Optional;
 import io.stowage.model.layout.RoutingInterval;
-import java.util.Set;
-
-import java.util.stream.Stream;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.type.Value;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /**
  * Some of a table's own files: those that have one of the subpartitions, and overlap one of the
  * intervals.
@@ -26,8 +25,12 @@ public record FileSelection(Optional<Set<Value>> subpartitions, List<RoutingInte
       new FileSelection(Optional.empty(), List.of(RoutingInterval.ALL));
 
   public FileSelection {
-    subpartitions = subpartitions.map(values -> Collections.unmodifiableSet(new LinkedHashSet<>(values)));
-    intervals = intervals.contains(RoutingInterval.ALL) ? List.of(RoutingInterval.ALL) : List.copyOf(intervals);
+    subpartitions =
+        subpartitions.map(values -> Collections.unmodifiableSet(new LinkedHashSet<>(values)));
+    intervals =
+        intervals.contains(RoutingInterval.ALL)
+            ? List.of(RoutingInterval.ALL)
+            : List.copyOf(intervals);
   }
 
   /** Whole subpartitions. Without any, no file of a table that has subpartitions is selected. */
@@ -38,7 +41,12 @@ public record FileSelection(Optional<Set<Value>> subpartitions, List<RoutingInte
   /** A selection that has at least the files of both. */
   public FileSelection or(FileSelection other) {
     return new FileSelection(
-        subpartitions.flatMap(own -> other.subpartitions.map(theirs -> Stream.concat(own.stream(), theirs.stream()).collect(Collectors.toCollection(LinkedHashSet::new)))),
+        subpartitions.flatMap(
+            own ->
+                other.subpartitions.map(
+                    theirs ->
+                        Stream.concat(own.stream(), theirs.stream())
+                            .collect(Collectors.toCollection(LinkedHashSet::new)))),
         Stream.concat(intervals.stream(), other.intervals.stream()).distinct().toList());
   }
 

@@ -1,8 +1,8 @@
 package io.stowage.protocol.link;
 
-import io.stowage.model.table.FileDigests;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileDigests;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
@@ -84,7 +84,9 @@ public interface CoordinatorApi {
       List<FileId> dead,
       List<FileId> revoked,
       List<DataFile> recalled,
-      List<Long> suspects, List<Long> digests, int workers) {
+      List<Long> suspects,
+      List<Long> digests,
+      int workers) {
     public DeletionVerdict(
         long asOf, List<FileId> dead, List<FileId> revoked, List<Long> suspects) {
       this(asOf, dead, revoked, List.of(), suspects, new FileDigests().toList(), 1);

@@ -180,7 +180,8 @@ public final class MembershipMessageCodec {
         .setDead(FileMessageCodec.encodeIds(verdict.dead()))
         .setRevoked(FileMessageCodec.encodeIds(verdict.revoked()))
         .setRecalled(FileMessageCodec.encodeFiles(verdict.recalled()))
-        .addAllSuspects(verdict.suspects()).addAllDigests(verdict.digests())
+        .addAllSuspects(verdict.suspects())
+        .addAllDigests(verdict.digests())
         .setWorkers(verdict.workers())
         .build();
   }
@@ -191,7 +192,8 @@ public final class MembershipMessageCodec {
         FileMessageCodec.decode(message.getDead()),
         FileMessageCodec.decode(message.getRevoked()),
         FileMessageCodec.decode(message.getRecalled()),
-        message.getSuspectsList(), message.getDigestsList(),
+        message.getSuspectsList(),
+        message.getDigestsList(),
         message.getWorkers());
   }
 

@@ -1,8 +1,8 @@
 package io.stowage.worker.membership;
 
-import io.stowage.model.table.FileDigests;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileDigests;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
@@ -21,9 +21,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Deletes the files that a worker no longer needs. It reports files to the catalog, and deletes
  * those that the catalog declares dead. Files of attempts that the catalog suspects of having
- * garbage are reported at once, and others in a slow {@link FileSweep}, as far as their digests differ
- * from the catalog's. So the load on the catalog depends on how much a cluster drops, and not on how
- * much it stores. A digest deletes nothing: only a verdict on a named file does.
+ * garbage are reported at once, and others in a slow {@link FileSweep}, as far as their digests
+ * differ from the catalog's. So the load on the catalog depends on how much a cluster drops, and
+ * not on how much it stores. A digest deletes nothing: only a verdict on a named file does.
  */
 final class FileGarbageCollector {
   private static final int PAGE_FILES = 500;
@@ -47,7 +47,7 @@ final class FileGarbageCollector {
   private final Set<FileId> unreadable = new HashSet<>();
 
   private FileSweep sweep = new FileSweep(List.of());
- private FileDigests listed = new FileDigests();
+  private FileDigests listed = new FileDigests();
   private Set<Long> suspects = Set.of();
   private long asOf;
   private int workers = 1;
@@ -92,7 +92,7 @@ final class FileGarbageCollector {
     witnessed.verified(numbers, verdict.asOf());
     asOf = verdict.asOf();
     sweep.pass(swept, pageFiles);
- listed = FileDigests.fromList(verdict.digests());
+    listed = FileDigests.fromList(verdict.digests());
     boolean missedMuch =
         delete(verdict.dead()).stream().filter(file -> !suspects.contains(file.attempt())).count()
             > pageFiles / 10;

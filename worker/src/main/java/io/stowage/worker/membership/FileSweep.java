@@ -3,6 +3,7 @@ package io.stowage.worker.membership;
 import io.stowage.model.table.FileDigests;
 import io.stowage.model.table.FileId;
 import java.util.List;
+
 /**
  * One pass through a listing of a worker's files, a page at a time. It skips the files around which
  * the worker has just what the catalog lists for it, since none of those can be garbage. It lasts
@@ -23,7 +24,9 @@ final class FileSweep {
     return paced >= files.size();
   }
 
-  /** Up to so many files that the catalog should be shown. It stays the same until {@link #pass}. */
+  /**
+   * Up to so many files that the catalog should be shown. It stays the same until {@link #pass}.
+   */
   List<FileId> page(int size, FileDigests listed) {
     while (next < files.size() && digests.agreesAround(files.get(next), listed)) {
       next++;

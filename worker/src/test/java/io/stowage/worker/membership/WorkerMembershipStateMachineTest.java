@@ -1,6 +1,5 @@
 package io.stowage.worker.membership;
 
-import io.stowage.model.table.FileDigests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -9,6 +8,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.metric.WorkCounter;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileDigests;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
 import io.stowage.model.table.WorkerId;
@@ -224,7 +224,8 @@ class WorkerMembershipStateMachineTest {
     assertThat(pages.get(1)).contains(stray).isEqualTo(pages.get(4));
   }
 
-  @Test void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
+  @Test
+  void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
     DeletionVerdict givenUp =
         new DeletionVerdict(5, List.of(), List.of(new FileId(1, 0, 0)), List.of());
     follow(
@@ -288,7 +289,8 @@ class WorkerMembershipStateMachineTest {
                 store, _ -> CompletableFuture.completedFuture(ids.subList(1, 3)))),
         FIRST,
         CURRENT,
-        new DeletionVerdict(5, List.of(), ids.subList(0, 2), files, List.of(), new FileDigests().toList(), 1),
+        new DeletionVerdict(
+            5, List.of(), ids.subList(0, 2), files, List.of(), new FileDigests().toList(), 1),
         "reinstated",
         "confirmed");
     assertThat(reinstated).containsExactly(ids.get(0));

@@ -12,11 +12,11 @@ files. The first of them took the slice in every job, had twice the work, and ev
 |---|---|
 | Several slices for each worker, in different copysets | Not built. With four, an exchange has sixteen times the shuffle partitions and a job four times the files, all night, for the sake of a rare fault. More copysets also make a loss of three machines likelier to lose data. |
 | Cut the slice between its two other holders | Not built. Files are sorted by key and not by hash, so both would read all of it, and each would still have 1.5 shares. |
-| **Chained declustering, a whole slice at a time** | Built, as `CopysetLoadBalancer`. |
+| **Chained declustering, a whole slice at a time** | Built, and now a step of `HolderBalancer` ([fan-out.md](fan-out.md)). |
 
 B takes A's slice and hands its own to C, which holds it as a second copy, and so on, until the chain ends at a worker that keeps
 two. Each attempt draws that worker from the nearest sixteen. One job is as uneven as before, but jobs that run side by side are
-uneven in different places. In `CopysetLoadBalancerTest`, no worker of 99 gets more than 1.12 times its share over 400 attempts.
+uneven in different places. In `JobFootprintTest`, no worker of 99 gets more than 1.12 times its share over 400 attempts.
 The same happens after the dead worker has been removed from the placement, when 99 workers lead 100 copysets. An attempt keeps
 its assignment, so that a slice's intermediate results stay on one worker.
 

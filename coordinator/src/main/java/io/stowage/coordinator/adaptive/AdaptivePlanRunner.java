@@ -12,6 +12,7 @@ import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.progress.PlanProgress;
 import io.stowage.coordinator.taskplanning.UndeclaredPartitions;
+import io.stowage.coordinator.taskplanning.WorkEstimate;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
@@ -131,6 +132,10 @@ public final class AdaptivePlanRunner {
             context.clock(),
             context.firstTask(),
             progress);
+    dispatcher
+        .taskPlacement()
+        .footprint()
+        .expect(WorkEstimate.of(plan, data), thresholds.briefWork().toNanos());
     counter =
         new InPlaceRowCounter(
             data, dispatcher, thresholds.relayLimits(), () -> nextOtherId++, this::count);

@@ -14,30 +14,44 @@ import java.time.Duration;
  * @param maxExchangePeers how many peers a worker may have in an exchange of few bytes before
  *     relays are used
  * @param replanning how long a job may spend on re-planning that is optional
+ * @param briefWork how long a core may compute for a job before a further worker is worth meeting
  */
 public record AdaptiveThresholds(
     long hotKeyRows,
     long replicatedBytes,
     long workerMemory,
     int maxExchangePeers,
-    Duration replanning) {
+    Duration replanning,
+    Duration briefWork) {
   public static final long REPLICATED_BYTES = 256 << 20;
+
+  /** See journal/fan-out.md. With zero, every job is spread over all the workers that can help. */
+  private static final Duration BRIEF_WORK = Duration.ofMillis(Long.getLong("stowage.briefMillis", 100));
+
+  /** Thresholds that spread every job as far as they can. */
+  public AdaptiveThresholds(long hotKeyRows, long replicatedBytes, long workerMemory, int maxExchangePeers, Duration replanning) {
+    this(hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, replanning, Duration.ZERO);
+  }
 
   public static AdaptiveThresholds of(long workerMemory) {
     // Re-plans count as planning too, so a job whose first plan used up the time keeps that plan.
     Duration replanning = Duration.ofMillis(PlanningClock.isRunningOut() ? 0 : 500);
-    return new AdaptiveThresholds(1 << 19, REPLICATED_BYTES, workerMemory, 64, replanning);
+    return new AdaptiveThresholds(1 << 19, REPLICATED_BYTES, workerMemory, 64, replanning, BRIEF_WORK);
   }
 
   /** The plan then changes only where it cannot run as it is. */
   public AdaptiveThresholds withoutReplanning() {
     return new AdaptiveThresholds(
-        hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, Duration.ZERO);
+        hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, Duration.ZERO, briefWork);
   }
 
   public AdaptiveThresholds withoutSplits() {
     return new AdaptiveThresholds(
-        Long.MAX_VALUE, replicatedBytes, workerMemory, maxExchangePeers, replanning);
+        Long.MAX_VALUE, replicatedBytes, workerMemory, maxExchangePeers, replanning, briefWork);
+  }
+
+  public AdaptiveThresholds withBriefWork(Duration other) {
+    return new AdaptiveThresholds(hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, replanning, other);
   }
 
   public ExchangeRelayPlan.Limits relayLimits() {

@@ -2,7 +2,7 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.dispatch.AttemptWorkers.Standing;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
-import io.stowage.coordinator.taskplanning.SliceLeaders;
+import io.stowage.coordinator.taskplanning.JobFootprint;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.layout.Scheme;
@@ -95,7 +95,7 @@ public final class TaskDispatcher {
   private final Set<WorkerId> usedWorkers = new HashSet<>();
   private long repeatedBytes;
   private int retriesOfDiscardedStages;
-  private final SliceLeaders leaders;
+  private final JobFootprint footprint;
 
   /** A dispatcher that numbers its tasks from {@code firstTask}. */
   public TaskDispatcher(
@@ -109,8 +109,7 @@ public final class TaskDispatcher {
     this.attempt = attempt;
     this.execution = execution;
     this.data = data;
-    this.leaders =
-        new SliceLeaders(data, worker -> execution.clusterLoad().tasksPerCore(worker), attempt);
+    this.footprint = new JobFootprint(data, execution.clusterLoad(), attempt);
     this.requests = requests;
     this.clock = clock;
     this.listener = listener;
@@ -209,7 +208,7 @@ public final class TaskDispatcher {
   private List<StageExecution> relaysFor(
       StageExecution stage, ExchangeRelayPlan.Limits limits, ExchangeRequestBudget.Claim claim) {
     List<StageExecution> stages = new ArrayList<>();
-    TaskPlacement taskPlacement = taskPlacement(attempt + nextRelayId);
+    TaskPlacement taskPlacement = taskPlacement();
     stage
         .receivers()
         .forEach(
@@ -232,11 +231,7 @@ public final class TaskDispatcher {
 
   /** Where the attempt's tasks should run, given the current state of the cluster. */
   public TaskPlacement taskPlacement() {
-    return taskPlacement(attempt);
-  }
-
-  private TaskPlacement taskPlacement(long seed) {
-    return new TaskPlacement(data.topology(), data.group(), leaders::of, seed);
+    return new TaskPlacement(data.topology(), footprint);
   }
 
   /** Recomputes the lost task outputs of these finished stages. */

@@ -131,7 +131,12 @@ final class DeletionVectorStages implements FinishedStageListener {
     StageExecution rowIds = writesRows ? selectRowIds(stage, dispatcher, data, thresholds) : stage;
     if (rowIds.output().rows() > 0) {
       List<TaskAssignment> tasks =
-          DeletionTaskPlanner.plan(target, scannedFiles(data), rowIds.id(), data);
+          DeletionTaskPlanner.plan(
+              target,
+              scannedFiles(data),
+              rowIds.id(),
+              data,
+              dispatcher.taskPlacement().footprint());
       long before = deletedRows;
       var exchange =
           new Exchange(

@@ -74,9 +74,7 @@ public sealed interface AssignedInput {
    */
   static Optional<List<WorkerId>> eligibleWorkers(
       Collection<AssignedInput> assignedInputs, DataLocations locations) {
-    return assignedInputs.stream()
-        .flatMap(assignedInput -> assignedInput.places(locations))
-        .min(Comparator.comparingInt(List::size))
+    return fewestPlaces(assignedInputs, locations)
         .map(
             fewest ->
                 fewest.stream()
@@ -93,7 +91,17 @@ public sealed interface AssignedInput {
   /** Whether no single worker can read all of these inputs. */
   static boolean haveNoCommonWorker(
       Collection<AssignedInput> assignedInputs, DataLocations locations) {
-    return eligibleWorkers(assignedInputs, locations).filter(List::isEmpty).isPresent();
+    return fewestPlaces(assignedInputs, locations)
+        .filter(
+            fewest -> fewest.stream().noneMatch(it -> areReadableOn(it, assignedInputs, locations)))
+        .isPresent();
+  }
+
+  private static Optional<List<WorkerId>> fewestPlaces(
+      Collection<AssignedInput> assignedInputs, DataLocations locations) {
+    return assignedInputs.stream()
+        .flatMap(assignedInput -> assignedInput.places(locations))
+        .min(Comparator.comparingInt(List::size));
   }
 
   /** What a task is told to read, given where it finds the outputs of each stage. */

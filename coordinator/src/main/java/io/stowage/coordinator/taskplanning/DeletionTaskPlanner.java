@@ -60,7 +60,11 @@ public final class DeletionTaskPlanner {
    * @param senders the id of the stage that has the row ids
    */
   public static List<TaskAssignment> plan(
-      TableManifest table, Set<FileId> scanned, int senders, DataLocations locations) {
+      TableManifest table,
+      Set<FileId> scanned,
+      int senders,
+      DataLocations locations,
+      JobFootprint footprint) {
     Map<FileId, Long> firstRowIds = table.firstRowIds();
     List<AssignedInput.Files> inputs =
         groups(table.files().stream().filter(file -> scanned.contains(file.id())).toList()).stream()
@@ -75,23 +79,17 @@ public final class DeletionTaskPlanner {
                     input ->
                         new RoutingPoint(List.of(new Value.Whole(input.firstRowIds().getFirst()))))
                 .toList());
-    Map<WorkerId, Long> load = new HashMap<>();
     List<TaskAssignment> tasks = new ArrayList<>();
     for (AssignedInput.Files input : inputs) {
-      TaskAssignment task =
+      tasks.add(
           new TaskAssignment(
               Optional.of(cuts),
               tasks.size(),
               Map.of(WRITE_NODE, input, ROW_IDS_NODE, new AssignedInput.AllSenders(senders)),
-              List.of());
-      WorkerId worker =
-          task.candidateWorkers(locations, candidate -> load.getOrDefault(candidate, 0L))
-              .findFirst()
-              .orElseThrow(WorkersUnavailableException::noWorker);
-      load.merge(worker, 1L, Long::sum);
-      tasks.add(task.preferring(worker));
+              List.of()));
     }
-    return tasks;
+    return new StageWorkerChooser(locations, footprint, Set.of())
+        .choose(tasks, WorkEstimate.toReceive(locations.taskOutputs(senders)));
   }
 
   /**

@@ -156,7 +156,8 @@ public record ExchangeRelayPlan(
                           .map(i -> senders.get(i).worker())
                           .distinct()
                           .toList();
-                  return List.of(own.get(relay / machines.size() % own.size()));
+                  List<WorkerId> quick = taskPlacement.footprint().quickest(own);
+                  return List.of(quick.get(relay / machines.size() % quick.size()));
                 }));
       }
     }
@@ -169,6 +170,8 @@ public record ExchangeRelayPlan(
             Math.min(maxExchangePeers, Math.max(even, Math.sqrt((double) RELAY_BYTES / pairBytes)));
     int count = Math.ceilDiv(to.size(), width);
     int senderGroups = Math.ceilDiv(from, width);
+    List<WorkerId> workers =
+        taskPlacement.footprint().anywhere(count * senderGroups, Double.POSITIVE_INFINITY);
     return Optional.of(
         between(
             exchange,
@@ -176,7 +179,7 @@ public record ExchangeRelayPlan(
             broadcast
                 ? ReceiverGroups.byWorker(receivers, to, count)
                 : ReceiverGroups.byPartition(receivers, count),
-            relay -> taskPlacement.anywhere(relay, count * senderGroups)));
+            relay -> List.of(workers.isEmpty() ? to.getFirst() : workers.get(relay))));
   }
 
   /**

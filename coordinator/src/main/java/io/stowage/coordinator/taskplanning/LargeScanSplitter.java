@@ -76,7 +76,7 @@ final class LargeScanSplitter {
     TaskAssignment placed =
         leaf.node().distribution() instanceof Distribution.Scattered
             ? assignment
-            : assignment.preferring(candidate.get());
+            : assignment.preferring(List.of(candidate.get()));
     return stretches(files, count).stream()
         .map(stretch -> placed.with(Map.of(leaf.number(), stretch)));
   }

@@ -84,6 +84,13 @@ record StageLeaf(
         || whole instanceof AssignedInput.GeneratedRange;
   }
 
+  /** Whether every worker should have all its rows, however the plan means to read them. */
+  boolean isOnEveryWorker(DataLocations locations) {
+    return node.operator() instanceof TableScan scan
+        && locations.manifestOf(scan.scan()).table().layout().partitioning()
+            instanceof TablePartitioning.Replicated;
+  }
+
   AssignedInput whole() {
     return toInput.apply(items);
   }

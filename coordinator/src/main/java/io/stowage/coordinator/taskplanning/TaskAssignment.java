@@ -42,10 +42,12 @@ public record TaskAssignment(
                 .orElseGet(() -> locations.topology().up().stream().map(RegisteredWorker::id))
                 .sorted(Comparator.comparingLong(load));
     return Stream.concat(preferred.stream(), Stream.of(others).flatMap(Supplier::get))
-        .filter(
-            worker ->
-                locations.isUsable(worker)
-                    && AssignedInput.areReadableOn(worker, inputs.values(), locations));
+        .filter(worker -> canRunOn(worker, locations));
+  }
+
+  boolean canRunOn(WorkerId worker, DataLocations locations) {
+    return locations.isUsable(worker)
+        && AssignedInput.areReadableOn(worker, inputs.values(), locations);
   }
 
   /** Such a task is planned beside the largest of those outputs, which would have to follow it. */
@@ -66,11 +68,11 @@ public record TaskAssignment(
     return new TaskAssignment(cuts, partition, others, preferred);
   }
 
-  TaskAssignment preferring(WorkerId worker) {
+  TaskAssignment preferring(List<WorkerId> workers) {
     return new TaskAssignment(
         cuts,
         partition,
         inputs,
-        Stream.concat(Stream.of(worker), preferred.stream()).distinct().toList());
+        Stream.concat(workers.stream(), preferred.stream()).distinct().toList());
   }
 }

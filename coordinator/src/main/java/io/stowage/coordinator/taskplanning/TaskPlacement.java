@@ -2,13 +2,11 @@ package io.stowage.coordinator.taskplanning;
 
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
-import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.ColocationGroup;
-import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
@@ -18,12 +16,9 @@ import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -39,84 +34,42 @@ public final class TaskPlacement {
   private final ClusterTopology topology;
   private final ClusterPlacement placement;
   private final ColocationGroup group;
-  private final Function<ColocationGroup, List<Copyset>> leaders;
+  private final JobFootprint footprint;
   private final Supplier<List<WorkerId>> up;
-  private final Supplier<List<WorkerId>> workerOfEachCore = Suppliers.memoize(this::dealCores);
   private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
 
-  /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
-  private final int start;
-
-  /** For a job in {@code group}. {@code leaders} is as {@link SliceLeaders#of}. */
-  public TaskPlacement(
-      ClusterTopology topology,
-      ColocationGroup group,
-      Function<ColocationGroup, List<Copyset>> leaders,
-      long attempt) {
-    this.group = group;
-    this.leaders = leaders;
+  /** A view of the cluster as it is now. The footprint lasts for the whole attempt. */
+  public TaskPlacement(ClusterTopology topology, JobFootprint footprint) {
+    this.group = footprint.group();
+    this.footprint = footprint;
     this.topology = topology;
     this.placement = topology.placement();
     this.homesOfWorkers = Suppliers.memoize(placement::homesOfWorkers);
     this.up = Suppliers.memoize(() -> topology.up().stream().map(RegisteredWorker::id).toList());
-    this.start = (int) (KeyHash.combine(KeyHash.SEED, attempt) >>> 34);
   }
 
-  /** The preferred workers for an interval that lies within one partition of the scheme. */
+  public JobFootprint footprint() {
+    return footprint;
+  }
+
+  /** The home of an interval that lies within one partition of the scheme, if that has homes. */
   List<WorkerId> of(Scheme scheme, RoutingInterval interval) {
-    int partition = partitionOf(scheme, interval);
     return placement.appliesTo(scheme)
-        ? leaders.apply(scheme.group()).get(placement.indexOfSlice(scheme, partition)).members()
-        : anywhere(partition, scheme.partitions());
+        ? footprint
+            .leadersOf(scheme.group())
+            .get(placement.indexOfSlice(scheme, partitionOf(scheme, interval)))
+            .members()
+        : List.of();
   }
 
-  /** The preferred workers for a stage's only task. */
+  /** The home of a stage's only task, if it writes a table that has one. */
   List<WorkerId> ofSingle(PhysicalPlan stage) {
-    return stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write)
-        ? homeOfOnlyPartition(write)
-        : anywhere(0, 1);
-  }
-
-  /**
-   * The preferred worker for a task that reads external files. Tasks are dealt to one core of each
-   * worker, then to a second, and so on, so that they use as many links as they can.
-   */
-  List<WorkerId> onAnyCore(int index) {
-    List<WorkerId> dealt = workerOfEachCore.get();
-    return dealt.isEmpty() ? List.of() : List.of(dealt.get(index % dealt.size()));
-  }
-
-  private List<WorkerId> dealCores() {
-    List<RegisteredWorker> left = new ArrayList<>(topology.up());
-    Collections.rotate(left, start);
-    List<WorkerId> dealt = new ArrayList<>();
-    for (int core = 1; !left.isEmpty(); core++) {
-      int used = core;
-      left.forEach(worker -> dealt.add(worker.id()));
-      left.removeIf(worker -> worker.spec().cores() <= used);
+    if (!(stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write))) {
+      return List.of();
     }
-    return dealt;
-  }
-
-  /**
-   * The preferred worker for one of several tasks that read no stored data. They stay in the job's
-   * group if they fit, since its workers have connections to each other.
-   */
-  List<WorkerId> anywhere(int index, int count) {
-    if (!group.spansCluster() && count <= group.width(placement.slices())) {
-      return evenlySpaced(leaders.apply(group), index, count).members().stream()
-          .filter(this::takesNewWork)
-          .toList();
-    }
-    return up.get().isEmpty() ? List.of() : List.of(evenlySpaced(up.get(), index, count));
-  }
-
-  private <T> T evenlySpaced(List<T> choices, int index, int count) {
-    return choices.get((start + index * Math.max(1, choices.size() / count)) % choices.size());
-  }
-
-  private boolean takesNewWork(WorkerId id) {
-    return topology.worker(id).filter(worker -> worker.state() == WorkerState.UP).isPresent();
+    List<WorkerId> home = homeOfOnlyPartition(write);
+    WorkerId writer = footprint.onHolders(List.of(new HolderBalancer.Share(home, 1))).getFirst();
+    return new Copyset(home).ledBy(writer).members();
   }
 
   private List<WorkerId> homeOfOnlyPartition(TableWrite write) {

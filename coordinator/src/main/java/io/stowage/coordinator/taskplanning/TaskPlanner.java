@@ -12,12 +12,12 @@ import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,26 +78,26 @@ public final class TaskPlanner {
   }
 
   private TaskPlanningResult plan() {
+    double work = WorkEstimate.of(stage, leafNodes(stage).map(this::leaf).toList(), locations);
+    taskPlacement.footprint().learn(work);
     List<TaskAssignment> assignments = independent(stage);
     if (obstacle.isPresent()) {
       return obstacle.get();
     }
     spreadLeaves(stage).forEach(leaf -> TaskCoverageChecker.check(leaf, assignments));
-    Map<WorkerId, Long> load = new HashMap<>();
-    List<TaskAssignment> placed = new ArrayList<>();
-    for (TaskAssignment assignment : assignments) {
-      Optional<WorkerId> best =
-          assignment
-              .candidateWorkers(locations, candidate -> load.getOrDefault(candidate, 0L))
-              .findFirst();
-      if (best.isEmpty() && hasNoCommonWorker(assignment)) {
-        return unreplicated(assignment);
-      }
-      WorkerId worker = best.orElseThrow(WorkersUnavailableException::noWorker);
-      load.merge(worker, 1L, Long::sum);
-      placed.add(assignment.preferring(worker));
+    Optional<TaskAssignment> impossible =
+        assignments.stream().filter(this::hasNoCommonWorker).findFirst();
+    if (impossible.isPresent()) {
+      return unreplicated(impossible.get());
     }
-    return new TaskPlanningResult.Planned(placed);
+    Set<Integer> replicated =
+        leaves.values().stream()
+            .filter(leaf -> leaf.isOnEveryWorker(locations))
+            .map(StageLeaf::number)
+            .collect(Collectors.toSet());
+    return new TaskPlanningResult.Planned(
+        new StageWorkerChooser(locations, taskPlacement.footprint(), replicated)
+            .choose(assignments, work));
   }
 
   /** The tasks for a node above which no operator cares which rows share a task. */
@@ -204,7 +204,7 @@ public final class TaskPlanner {
                       Optional.empty(),
                       0,
                       Map.of(leaf.number(), new AssignedInput.GeneratedRange(i, count)),
-                      taskPlacement.anywhere(i, count)))
+                      List.of()))
           .toList();
     }
     if (leaf.receives()) {
@@ -240,9 +240,7 @@ public final class TaskPlanner {
                                     Optional.empty(),
                                     0,
                                     Map.of(leaf.number(), assignedInput),
-                                    assignedInput instanceof AssignedInput.External
-                                        ? taskPlacement.onAnyCore(assignments.size())
-                                        : List.of()))));
+                                    List.of()))));
     return assignments;
   }
 

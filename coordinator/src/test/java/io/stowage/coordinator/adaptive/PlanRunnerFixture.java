@@ -45,6 +45,7 @@ import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
@@ -71,7 +72,10 @@ final class PlanRunnerFixture implements AutoCloseable {
   final InProcessEngine engine;
   final Map<String, TableManifest> manifests = new HashMap<>();
   OptimizerSettings settings = OptimizerSettings.DEFAULT;
-  AdaptiveThresholds limits = AdaptiveThresholds.of(MEMORY);
+
+  /** Tables of a few rows stand for large ones here, so their jobs meet every worker. */
+  AdaptiveThresholds limits = AdaptiveThresholds.of(MEMORY).withBriefWork(Duration.ZERO);
+
   volatile Consumer<Task> onTaskStart = _ -> {};
   DispatchClock clock = DispatchClock.REAL;
   Interceptor interceptor = (_, _, send) -> send.get();

@@ -31,7 +31,8 @@ class SystemTablesTest extends InMemoryClusterTestBase {
   void aJobTellsHowManyWorkersItUsed() {
     makeT("PARTITIONED BY HASH (k)");
     client.run("SELECT count(*) FROM t WHERE v > 0");
-    assertThat(client.lastJob("workers")).isEqualTo("4");
+    // Two workers hold all four slices between them.
+    assertThat(client.lastJob("workers")).isEqualTo("2");
     client.run("SELECT v FROM t WHERE k = 7");
     assertThat(client.lastJob("workers")).isEqualTo("1");
   }

@@ -459,7 +459,7 @@ class TransactionsTest extends InMemoryClusterTestBase {
     Map<WorkerId, Long> before = replicas();
     client.run("BEGIN; CREATE TABLE u AS SELECT 1; SAVEPOINT a");
     cluster.declareDead(cluster.first());
-    assertThat(replicas().keySet()).isSubsetOf(before.keySet());
+    assertThat(replicas()).isEqualTo(before);
 
     assertThat(client.error("INSERT INTO t VALUES (0, 0)")).startsWith("40001");
     assertThat(client.error("ROLLBACK TO a; COMMIT")).startsWith("40001");

@@ -2,23 +2,14 @@ package io.stowage.coordinator.taskplanning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.node.RegisteredWorker;
-import io.stowage.catalog.node.WorkerSpec;
-import io.stowage.catalog.node.WorkerState;
-import io.stowage.catalog.placement.ClusterPlacement;
-import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.rpc.NodeAddress;
 import java.util.List;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -48,19 +39,7 @@ final class TaskPlacementTest {
 
   /** A worker's rack is the first letter of its name. */
   static TaskPlacement homesOf(String... names) {
-    SortedMap<WorkerId, RegisteredWorker> workers = new TreeMap<>();
-    for (String name : names) {
-      WorkerSpec spec =
-          new WorkerSpec(
-              new WorkerId(name), NodeAddress.loopback(1), name, name.substring(0, 1), 1, 1);
-      workers.put(spec.id(), new RegisteredWorker(spec, 0, "", WorkerState.UP, false, 0));
-    }
-    ClusterPlacement placement =
-        ClusterPlacement.over(workers.values().stream().map(RegisteredWorker::spec).toList());
-    return new TaskPlacement(
-        new ClusterTopology(1, workers, List.of(), placement, 1),
-        ColocationGroup.CLUSTER,
-        placement::homesOf,
-        0);
+    var fleet = new PlanningFleet(1, List.of(names));
+    return new TaskPlacement(fleet.topology(), fleet.footprint(1, 0));
   }
 }

@@ -1,0 +1,310 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ClusterLoad;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The workers that one attempt computes on. Their number follows its work, and never the size of
+ * the cluster: it meets a further worker only if no quick one that it has met holds the data, or if
+ * those would take more than a brief time.
+ *
+ * <p>Choices are remembered, so that the outputs of one partition stay on one worker from stage to
+ * stage, and can be joined there.
+ */
+public final class JobFootprint {
+  /** Slices get new leaders once a stage has this many times the work that the job should have. */
+  private static final double SURPRISE = 4;
+
+  /** A job of more than so many brief times is widely spread, and has large outputs in place. */
+  private static final double MOST_BRIEF_TIMES_TO_MOVE = 32;
+
+  /** How much quicker a worker must be to be preferred to one that the job has met. */
+  private static final double COST_OF_GROUP_MEMBER = 2;
+
+  private static final double COST_OF_STRANGER = 3;
+  private static final double MOST_LUCK = 1.5;
+
+  private record Spread(int tasks, int workers) {}
+
+  private final DataLocations data;
+  private final ClusterLoad load;
+  private final SplittableRandom random;
+  private final Set<WorkerId> used = new LinkedHashSet<>();
+  private final Map<List<Integer>, List<Copyset>> leadersByPoints = new HashMap<>();
+  private final Map<Spread, List<WorkerId>> receivers = new HashMap<>();
+  private ClusterPlacement placement = ClusterPlacement.NONE;
+  private double jobWork = 1;
+  private double brief;
+
+  /** Until it is told what to {@link #expect}, it spreads all work as far as it can. */
+  public JobFootprint(DataLocations data, ClusterLoad load, long attempt) {
+    this.data = data;
+    this.load = load;
+    this.random = new SplittableRandom(attempt);
+  }
+
+  /**
+   * Says how much work the job has, and how much of it a core does in a time that nobody notices.
+   * Both are in the unit of {@link WorkEstimate}.
+   */
+  public void expect(double work, double briefWork) {
+    jobWork = Math.max(1, work);
+    brief = briefWork;
+  }
+
+  /** Corrects the job's estimate by a stage whose inputs have been measured. */
+  void learn(double stageWork) {
+    if (stageWork > SURPRISE * Math.max(jobWork, brief)
+        && jobWork < MOST_BRIEF_TIMES_TO_MOVE * brief) {
+      leadersByPoints.clear();
+      jobWork = stageWork;
+    }
+  }
+
+  ColocationGroup group() {
+    return data.group();
+  }
+
+  void markUsed(WorkerId worker) {
+    used.add(worker);
+  }
+
+  /** Whether a job should wait for this worker while another could do its work. */
+  boolean isQuick(WorkerId worker) {
+    return data.takesTasks(worker) && !load.isLagging(worker);
+  }
+
+  /** The copysets of a group, each starting with the member that should run its tasks. */
+  List<Copyset> leadersOf(ColocationGroup group) {
+    if (!placement.equals(data.topology().placement())) {
+      leadersByPoints.clear();
+    }
+    placement = data.topology().placement();
+    return leadersByPoints.computeIfAbsent(group.points(), _ -> chooseLeaders(group));
+  }
+
+  /** Neighbouring homes have one leader if no table of the job has a slice for each. */
+  private List<Copyset> chooseLeaders(ColocationGroup group) {
+    List<Copyset> homes = holdersOfInputs(group);
+    int width =
+        Stream.concat(
+                Stream.of(group, data.group())
+                    .filter(group::liesWith)
+                    .map(it -> it.width(placement.slices())),
+                data.manifests().stream()
+                    .flatMap(JobFootprint::parts)
+                    .flatMap(part -> slicesIn(group, part).stream())
+                    .map(slices -> slices.isEvenHash() ? placement.widthOf(slices) : homes.size()))
+            .reduce(1, Math::max);
+    int stride = width < homes.size() && homes.size() % width == 0 ? homes.size() / width : 1;
+    int count = homes.size() / stride;
+    List<WorkerId> leaders =
+        among(
+            IntStream.range(0, count)
+                .mapToObj(
+                    i -> new HolderBalancer.Share(homes.get(i * stride).members(), jobWork / count))
+                .toList());
+    return IntStream.range(0, homes.size())
+        .mapToObj(
+            i ->
+                homes.get(i).members().contains(leaders.get(i / stride))
+                    ? homes.get(i).ledBy(leaders.get(i / stride))
+                    : homes.get(i))
+        .toList();
+  }
+
+  /** The worker for each of some tasks that can only run where their data is. */
+  List<WorkerId> onHolders(List<HolderBalancer.Share> tasks) {
+    if (!tasks.isEmpty()) {
+      meetLeaders();
+    }
+    return among(tasks);
+  }
+
+  private List<WorkerId> among(List<HolderBalancer.Share> shares) {
+    Set<WorkerId> met = new LinkedHashSet<>(used);
+    leadersByPoints.values().forEach(homes -> homes.forEach(home -> met.add(home.first())));
+    return HolderBalancer.assign(
+        shares.stream()
+            .map(share -> new HolderBalancer.Share(quickest(share.holders()), share.work()))
+            .toList(),
+        this::paceOf,
+        met,
+        brief,
+        random);
+  }
+
+  /** Those of some holders that are quick, or else the next best. Never empty. */
+  List<WorkerId> quickest(List<WorkerId> holders) {
+    List<WorkerId> quick = holders.stream().filter(this::isQuick).toList();
+    List<WorkerId> willing =
+        quick.isEmpty() ? holders.stream().filter(data::takesTasks).toList() : quick;
+    return willing.isEmpty() ? holders.subList(0, 1) : willing;
+  }
+
+  /** A job's first stages are often small, and should run where its large tables will be read. */
+  private void meetLeaders() {
+    if (data.manifests().stream().anyMatch(it -> slicesIn(data.group(), it).isPresent())) {
+      leadersOf(data.group());
+    }
+  }
+
+  /**
+   * As {@link #anywhere}, but with the same answer for the same question while those workers are
+   * quick.
+   */
+  List<WorkerId> receiversFor(int tasks, double work) {
+    Spread spread = new Spread(tasks, workersFor(tasks, work));
+    List<WorkerId> before = receivers.get(spread);
+    if (before == null || before.isEmpty() || !before.stream().allMatch(this::takesNewWork)) {
+      before = anywhere(tasks, work);
+      receivers.put(spread, before);
+    }
+    return before;
+  }
+
+  /**
+   * The worker for each of some tasks that could run on any, or nothing if no worker is quick.
+   * Neighbouring tasks share a worker.
+   */
+  List<WorkerId> anywhere(int tasks, double work) {
+    List<WorkerId> workers = nearestWorkers(workersFor(tasks, work));
+    if (workers.isEmpty()) {
+      return List.of();
+    }
+    double[] rates =
+        workers.stream().map(this::paceOf).mapToDouble(it -> it.cores() / it.slowness()).toArray();
+    int[] counts = new int[workers.size()];
+    PriorityQueue<Integer> soonest =
+        new PriorityQueue<>(
+            Comparator.comparingDouble((Integer i) -> (counts[i] + 1) / rates[i])
+                .thenComparing(Comparator.naturalOrder()));
+    IntStream.range(0, counts.length).forEach(soonest::add);
+    for (int task = 0; task < tasks; task++) {
+      int next = soonest.remove();
+      counts[next]++;
+      soonest.add(next);
+    }
+    return IntStream.range(0, counts.length)
+        .boxed()
+        .flatMap(i -> Collections.nCopies(counts[i], workers.get(i)).stream())
+        .toList();
+  }
+
+  /** Such tasks download their rows, so cores do not count: one link limits them all. */
+  private int workersFor(int tasks, double work) {
+    return brief == 0 || used.stream().anyMatch(load::networkMayDelay)
+        ? tasks
+        : Math.clamp((long) Math.ceil(work / brief), 1, tasks);
+  }
+
+  /** The members of the job's group come before strangers, since they have connections already. */
+  private List<WorkerId> nearestWorkers(int count) {
+    meetLeaders();
+    Map<WorkerId, Double> costs = new LinkedHashMap<>();
+    used.forEach(worker -> costs.put(worker, 1.0));
+    leadersByPoints
+        .values()
+        .forEach(homes -> homes.forEach(home -> costs.putIfAbsent(home.first(), MOST_LUCK)));
+    if (!data.group().spansCluster() && !data.topology().placement().homes().isEmpty()) {
+      data.topology().placement().homesOf(data.group()).stream()
+          .flatMap(home -> home.members().stream())
+          .forEach(worker -> costs.putIfAbsent(worker, COST_OF_GROUP_MEMBER));
+    }
+    List<RegisteredWorker> up = data.topology().up();
+    int start = random.nextInt(Math.max(1, up.size()));
+    IntStream.range(0, up.size())
+        .mapToObj(i -> up.get((start + i) % up.size()).id())
+        .filter(this::isQuick)
+        .limit(2L * count)
+        .forEach(worker -> costs.putIfAbsent(worker, COST_OF_STRANGER));
+    costs.keySet().removeIf(worker -> !takesNewWork(worker));
+    costs.replaceAll(
+        (worker, cost) -> cost * paceOf(worker).slowness() * random.nextDouble(1, MOST_LUCK));
+    return costs.entrySet().stream()
+        .sorted(Map.Entry.comparingByValue())
+        .limit(count)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** A draining worker runs tasks only for the sake of data that it has. */
+  private boolean takesNewWork(WorkerId worker) {
+    return isQuick(worker)
+        && data.topology().worker(worker).filter(it -> it.state() == WorkerState.UP).isPresent();
+  }
+
+  private WorkerPace paceOf(WorkerId worker) {
+    return WorkerPace.of(worker, data, load);
+  }
+
+  /**
+   * A group's copysets, each reduced to the members that have the attempt's input files. A new
+   * member may need hours to receive them. Tasks that ran there meanwhile would produce rows on one
+   * worker and have to join them with files on another.
+   */
+  private List<Copyset> holdersOfInputs(ColocationGroup group) {
+    List<Copyset> homes = new ArrayList<>(placement.homesOf(group));
+    for (TableManifest part : data.manifests().stream().flatMap(JobFootprint::parts).toList()) {
+      Optional<Scheme> slices = slicesIn(group, part);
+      if (slices.isEmpty() || homes.isEmpty()) {
+        continue;
+      }
+      for (DataFile file : part.files()) {
+        int home =
+            placement.indexOfSlice(
+                slices.get(), file.interval().from().map(slices.get()::partitionOf).orElse(0));
+        List<WorkerId> holders =
+            homes.get(home).members().stream().filter(member -> data.holds(member, file)).toList();
+        if (!holders.isEmpty()) {
+          homes.set(home, new Copyset(holders));
+        }
+      }
+    }
+    return homes;
+  }
+
+  /** A table's slices, if they lie on the copysets of this group. */
+  private Optional<Scheme> slicesIn(ColocationGroup group, TableManifest table) {
+    return table
+        .table()
+        .layout()
+        .slices()
+        .filter(
+            slices ->
+                slices.group().liesWith(group) && data.topology().placement().appliesTo(slices));
+  }
+
+  private static Stream<TableManifest> parts(TableManifest table) {
+    return Stream.concat(
+        Stream.of(table),
+        table.table().secondLayouts().stream()
+            .map(SecondLayout::name)
+            .filter(table.layouts()::containsKey)
+            .map(name -> table.part(new TablePart.InLayout(name))));
+  }
+}

@@ -1,0 +1,72 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.type.DataSize;
+import java.util.Collection;
+
+/**
+ * Estimates work in nanoseconds of one core, to decide how many workers it deserves. It is meant to
+ * be right within a few times. The constants are in journal/fan-out.md.
+ */
+public final class WorkEstimate {
+  private static final double STORED_ROW = 3;
+  private static final double STORED_VALUE = 2;
+  private static final double COMPUTED_ROW = 20;
+  private static final double RECEIVED_ROW = 60;
+
+  /** Its time on a gigabit link, if it is sent at half its size. */
+  private static final double RECEIVED_BYTE = 4;
+
+  private WorkEstimate() {}
+
+  /** Of a job that has not started. */
+  public static double of(JobPlan plan, DataLocations data) {
+    return plan.nodes()
+        .mapToDouble(
+            node ->
+                toCompute(node)
+                    + (node.operator() instanceof TableScan scan
+                        ? toRead(scan, storedRows(scan, data))
+                        : 0))
+        .sum();
+  }
+
+  /** Of a stage, whose inputs have been measured. */
+  static double of(PhysicalPlan stage, Collection<StageLeaf> leaves, DataLocations data) {
+    double work = stage.nodes().mapToDouble(WorkEstimate::toCompute).sum();
+    for (StageLeaf leaf : leaves) {
+      long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
+      if (leaf.node().operator() instanceof TableScan scan) {
+        work += toRead(scan, rows);
+      } else if (!leaf.node().inputs().isEmpty()
+          && leaf.node().input().operator() instanceof MaterializedScan senders) {
+        work += toReceive(data.taskOutputs(senders.outputId()));
+      } else {
+        work += rows * COMPUTED_ROW;
+      }
+    }
+    return work;
+  }
+
+  static double toReceive(Collection<TaskOutput> outputs) {
+    DataSize size = outputs.stream().map(TaskOutput::measure).reduce(DataSize.ZERO, DataSize::plus);
+    return size.rows() * RECEIVED_ROW + size.bytes() * RECEIVED_BYTE;
+  }
+
+  private static long storedRows(TableScan scan, DataLocations data) {
+    return data.manifestOf(scan.scan()).files().stream().mapToLong(DataFile::rows).sum();
+  }
+
+  private static double toRead(TableScan scan, long rows) {
+    return rows * (STORED_ROW + STORED_VALUE * scan.scan().columns().size());
+  }
+
+  private static double toCompute(PhysicalPlan node) {
+    return node.estimate().rows() * COMPUTED_ROW;
+  }
+}

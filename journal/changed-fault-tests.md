@@ -315,3 +315,10 @@ The fixes have their entries in `bugs/`, and the tests that those name exist. Fo
 A model that wrote neither read the last two changes. The bad disk's check is as strict for confirmed writes, and no longer demands unanswered ones.
 `NightReceiptsTest.anIfNotExistsDoesNotPassOverTheNightsFormerTable` follows the corrected advice of its message, with the same rows. The three Java cases that had left with their scripts are back,
 and `DatedNightsFuzzTest` requires mended rounds. `CopyLoadBudget`'s use by the worker still has no test that would fail without it.
+
+## Since small jobs run on few workers
+| Test | Change | Verdict |
+|---|---|---|
+| Those that use `PlanRunnerFixture` | The fixture spreads every job, as all were before. Otherwise a cut link or a full disk would often miss a job of a few rows. Their limits and assertions are unchanged. The fuzzers and the simulation run gathered jobs under faults. | As strict |
+| `TransactionsTest.aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead` | It waits for the third copies of its table, and then requires equal counts of replicas, and not only the same workers. | Stricter |
+| `CopysetLoadBalancerTest` | Its cases are in `JobFootprintTest`, with the same limit for a dead worker's share. A long queue now repels jobs sooner. | As strict |

@@ -456,6 +456,8 @@ class TransactionsTest extends InMemoryClusterTestBase {
 
   @Test
   void aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead() {
+    InMemoryTestCluster.eventually(
+        () -> cluster.manifest("t").files().stream().allMatch(file -> file.holders().size() == 3));
     Map<WorkerId, Long> before = replicas();
     client.run("BEGIN; CREATE TABLE u AS SELECT 1; SAVEPOINT a");
     cluster.declareDead(cluster.first());

@@ -320,5 +320,6 @@ and `DatedNightsFuzzTest` requires mended rounds. `CopyLoadBudget`'s use by the 
 | Test | Change | Verdict |
 |---|---|---|
 | Those that use `PlanRunnerFixture` | The fixture spreads every job, as all were before. Otherwise a cut link or a full disk would often miss a job of a few rows. Their limits and assertions are unchanged. The fuzzers and the simulation run gathered jobs under faults. | As strict |
+| `bench faults detection`, and the scripts in `scripts/bugs` | Their clusters have `-Dstowage.spreadJobs=true`, for the same reason. The other fault runs keep the default. | As strict |
 | `TransactionsTest.aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead` | It waits for the third copies of its table, and then requires equal counts of replicas, and not only the same workers. | Stricter |
 | `CopysetLoadBalancerTest` | Its cases are in `JobFootprintTest`, with the same limit for a dead worker's share. A long queue now repels jobs sooner. | As strict |

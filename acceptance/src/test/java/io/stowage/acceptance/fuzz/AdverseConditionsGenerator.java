@@ -59,7 +59,7 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
             random.oneOf(1 << 12, 1 << 16, 1 << 30, 1 << 30),
             random.oneOf(1, 2, 64),
             random.percent(15) ? Duration.ZERO : JobRunConditions.NO_TIME_LIMIT,
- Duration.ofNanos(random.oneOf(0, 10_000, 100_000, 100_000_000))),
+            Duration.ofNanos(random.oneOf(0, 10_000, 100_000, 100_000_000))),
         Optional.empty());
   }
 

@@ -55,7 +55,8 @@ final class FailureDetectionTestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     if (!LinuxNamespaceSandbox.inside()) {
-      return LinuxNamespaceSandbox.rerun(command);
+      // Otherwise a job of so few rows would seldom use the link that is cut.
+      return LinuxNamespaceSandbox.rerun(command, "-Dstowage.spreadJobs=true");
     }
     FaultTestHistory history =
         FaultTestRun.run(

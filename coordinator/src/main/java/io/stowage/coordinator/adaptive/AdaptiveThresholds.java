@@ -25,18 +25,28 @@ public record AdaptiveThresholds(
     Duration briefWork) {
   public static final long REPLICATED_BYTES = 256 << 20;
 
-  /** See journal/fan-out.md. With zero, every job is spread over all the workers that can help. */
-  private static final Duration BRIEF_WORK = Duration.ofMillis(Long.getLong("stowage.briefMillis", 100));
+  /**
+   * {@code -Dstowage.spreadJobs=true} spreads even the smallest job over every holder. That costs
+   * it about a third more (journal/fan-out.md), and is for tests whose faults must meet every job.
+   */
+  private static final Duration BRIEF_WORK =
+      Duration.ofMillis(Boolean.getBoolean("stowage.spreadJobs") ? 0 : 100);
 
   /** Thresholds that spread every job as far as they can. */
-  public AdaptiveThresholds(long hotKeyRows, long replicatedBytes, long workerMemory, int maxExchangePeers, Duration replanning) {
+  public AdaptiveThresholds(
+      long hotKeyRows,
+      long replicatedBytes,
+      long workerMemory,
+      int maxExchangePeers,
+      Duration replanning) {
     this(hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, replanning, Duration.ZERO);
   }
 
   public static AdaptiveThresholds of(long workerMemory) {
     // Re-plans count as planning too, so a job whose first plan used up the time keeps that plan.
     Duration replanning = Duration.ofMillis(PlanningClock.isRunningOut() ? 0 : 500);
-    return new AdaptiveThresholds(1 << 19, REPLICATED_BYTES, workerMemory, 64, replanning, BRIEF_WORK);
+    return new AdaptiveThresholds(
+        1 << 19, REPLICATED_BYTES, workerMemory, 64, replanning, BRIEF_WORK);
   }
 
   /** The plan then changes only where it cannot run as it is. */
@@ -51,7 +61,8 @@ public record AdaptiveThresholds(
   }
 
   public AdaptiveThresholds withBriefWork(Duration other) {
-    return new AdaptiveThresholds(hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, replanning, other);
+    return new AdaptiveThresholds(
+        hotKeyRows, replicatedBytes, workerMemory, maxExchangePeers, replanning, other);
   }
 
   public ExchangeRelayPlan.Limits relayLimits() {

@@ -57,6 +57,12 @@ public final class LinuxNamespaceSandbox {
 
   /** Runs this command line again in a sandbox, and returns its exit code. */
   public static int rerun(CommandSpec running) throws IOException, InterruptedException {
+    return rerun(running, "");
+  }
+
+  /** Likewise, with further options for the JVMs of the nodes that it starts. */
+  public static int rerun(CommandSpec running, String nodeOptions)
+      throws IOException, InterruptedException {
     if (!isPossible()) {
       throw new IOException("this needs root, unshare, iproute2 and nftables");
     }
@@ -69,6 +75,9 @@ public final class LinuxNamespaceSandbox {
     command.addAll(arguments);
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
     builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    builder
+        .environment()
+        .merge("STOWAGE_JAVA_OPTIONS", nodeOptions, (own, more) -> own + " " + more);
     Process process = builder.start();
     Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
     return process.waitFor();

@@ -135,7 +135,7 @@ public final class AdaptivePlanRunner {
     dispatcher
         .taskPlacement()
         .footprint()
-        .expect(WorkEstimate.of(plan, data), thresholds.briefWork().toNanos());
+        .expect(WorkEstimate.of(plan, data), thresholds.briefWork());
     counter =
         new InPlaceRowCounter(
             data, dispatcher, thresholds.relayLimits(), () -> nextOtherId++, this::count);

@@ -12,6 +12,7 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -68,12 +69,12 @@ public final class JobFootprint {
   }
 
   /**
-   * Says how much work the job has, and how much of it a core does in a time that nobody notices.
-   * Both are in the unit of {@link WorkEstimate}.
+   * Says how much work the job has, in the unit of {@link WorkEstimate}, and how long a core may
+   * compute before anybody notices.
    */
-  public void expect(double work, double briefWork) {
+  public void expect(double work, Duration briefWork) {
     jobWork = Math.max(1, work);
-    brief = briefWork;
+    brief = (double) briefWork.toNanos();
   }
 
   /** Corrects the job's estimate by a stage whose inputs have been measured. */

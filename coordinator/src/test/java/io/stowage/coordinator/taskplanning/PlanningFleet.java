@@ -10,6 +10,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.rpc.NodeAddress;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -71,7 +72,7 @@ final class PlanningFleet implements ClusterLoad {
   JobFootprint footprint(double work, long attempt) {
     var footprint =
         new JobFootprint(new AttemptDataTracker(Map.of(), this::topology), this, attempt);
-    footprint.expect(work, BRIEF);
+    footprint.expect(work, Duration.ofNanos((long) BRIEF));
     return footprint;
   }
 

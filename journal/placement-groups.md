@@ -80,6 +80,6 @@ but `system.partitions` could no longer count rows. Without a declared count, su
 
 ## What is left
 - A huge INSERT into a table that has a few rows goes through its few slices, and is spread afterwards.
-- New groups take no account of how full or busy the workers are. Groups never narrow again, and merged ones never part.
+- New groups take no account of how full or busy the workers are. Merged groups never part.
 - Admission charges a narrow job's memory as if it were on every worker, so it admits fewer jobs of different groups than would fit.
-- The tables that a load writes first are written a second time when a later one widens their group.
+- Widths, and when tables follow them, [were chosen again](widths-that-pay.md).

@@ -46,7 +46,7 @@ public final class GroupCopysetChooser {
       ClusterTopology topology, ColocationGroup group, int width) {
     int slices = topology.placement().slices();
     return topology.groupWidths().spansCluster(width)
-        ? new ColocationGroup(group.id(), List.of(), width == slices ? 0 : width)
+        ? new ColocationGroup(group.id(), List.of(), width == slices ? 0 : width, false)
         : new ColocationGroup(group.id(), new GroupCopysetChooser(topology).points(group, width));
   }
 

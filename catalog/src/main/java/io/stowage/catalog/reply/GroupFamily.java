@@ -1,21 +1,52 @@
 package io.stowage.catalog.reply;
 
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.GroupCopysetChooser;
 import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.GroupWidthPolicy;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.Value;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 
 /**
  * The co-location group in which one user's tables of one schema start.
  *
  * @param versions the values of it that tables have now, perhaps none. For a table that exists,
  *     those of the schema's owner stand in if there are none.
+ * @param largestBytes the size of the largest of those tables
  */
-public record GroupFamily(long id, List<ColocationGroup> versions) {
+public record GroupFamily(long id, List<ColocationGroup> versions, long largestBytes) {
   /** Never 0, which is the id of {@link ColocationGroup#CLUSTER}. */
   public static long idOf(String owner, String table) {
     return KeyHash.of(List.of(new Value.Text(owner), new Value.Text(ObjectNames.schemaOf(table))))
         | 1;
+  }
+
+  /** The same with another table. */
+  public GroupFamily with(ColocationGroup group, long bytes) {
+    return new GroupFamily(
+        id,
+        Stream.concat(versions.stream(), Stream.of(group)).distinct().toList(),
+        Math.max(largestBytes, bytes));
+  }
+
+  /** Where a new table of this size belongs. */
+  public ColocationGroup groupFor(ClusterTopology topology, long bytes) {
+    GroupWidthPolicy widths = topology.groupWidths();
+    ToIntFunction<ColocationGroup> widthOf = group -> group.width(widths.clusterSlices());
+    int wanted = widths.widthFor((double) bytes);
+    return versions.stream()
+        .filter(group -> !widths.isTooWide(widthOf.applyAsInt(group), (double) bytes))
+        .max(Comparator.comparingInt(widthOf))
+        .map(
+            group ->
+                widths.widensGroup(widthOf.applyAsInt(group), (double) bytes, (double) largestBytes)
+                    ? GroupCopysetChooser.resized(topology, group, wanted)
+                    : group)
+        .orElseGet(() -> GroupCopysetChooser.create(topology, id, wanted));
   }
 }

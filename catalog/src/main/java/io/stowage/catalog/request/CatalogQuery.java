@@ -10,6 +10,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.job.TableGoals;
+import io.stowage.catalog.job.TableUse;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.BackupSummary;
@@ -266,14 +267,29 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * The tables that should be regrouped, up to a page.
    *
    * @param crossings what jobs have moved between groups
+   * @param uses how jobs have lately used the tables that they read most
    * @param busy the workers that have long had more work than they can do
+   * @param occupied the workers whose cores or links have nothing to spare just now
    */
-  record FindMisplacedTables(List<LayoutUsage.GroupCrossing> crossings, List<WorkerId> busy)
+  record FindMisplacedTables(
+      List<LayoutUsage.GroupCrossing> crossings,
+      List<TableUse> uses,
+      List<WorkerId> busy,
+      List<WorkerId> occupied)
       implements CatalogQuery<List<MisplacedTable>> {}
 
-  /** The family of a table, or for a {@code creator} that of a new table of this name. */
-  record FindGroupFamily(String table, Optional<String> creator)
-      implements CatalogQuery<GroupFamily> {}
+  /**
+   * The family of a table, or for a {@code creator} that of a new table of this name.
+   *
+   * @param loading the bytes that a job is about to load into the table. The family includes them
+   *     for as long as that job runs.
+   */
+  record FindGroupFamily(String table, Optional<String> creator, Optional<Long> loading)
+      implements CatalogQuery<GroupFamily> {
+    public FindGroupFamily(String table, Optional<String> creator) {
+      this(table, creator, Optional.empty());
+    }
+  }
 
   /** Whether a table's first rows can take it to another group without failing a transaction. */
   record MayRegroupByAppend(String table) implements CatalogQuery<Boolean> {}

@@ -28,7 +28,6 @@ import io.stowage.catalog.schema.SourceObjectFinder;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.catalog.schema.UnerasedCopyFinder;
 import io.stowage.catalog.schema.WorkspaceRegistry;
-import io.stowage.catalog.table.GroupFamilyFinder;
 import io.stowage.catalog.table.ManifestPager;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -201,11 +200,7 @@ final class CatalogQueryProcessor {
       case CatalogQuery.FindUnmetGoals(String name) -> searches.unmetGoals(names.keyOf(name));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
           inTurn(growthSearch, () -> searches.overgrownTables(only));
-      case CatalogQuery.FindGroupFamily find -> {
-        var finder =
-            new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), searches::ownerOf);
-        yield () -> finder.find(find);
-      }
+      case CatalogQuery.FindGroupFamily find -> searches.groupFamily(find, attempts);
       case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
       case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> searches.repairs(find));

@@ -2,16 +2,19 @@ package io.stowage.catalog.state;
 
 import com.google.common.collect.Maps;
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.FragmentedTable;
+import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.catalog.reply.OvergrownTable;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.FragmentedTableFinder;
+import io.stowage.catalog.table.GroupFamilyFinder;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.MisplacedTableFinder;
 import io.stowage.catalog.table.OvergrownTableFinder;
@@ -52,6 +55,7 @@ final class MaintenanceSearches {
   private final ReplicaTracker replicas;
   private final Object stateLock;
   private final OvergrownTableFinder overgrownTables = new OvergrownTableFinder();
+  private final LoadsInProgress loads = new LoadsInProgress();
 
   MaintenanceSearches(CatalogStores stores, ReplicaTracker replicas, Object stateLock) {
     sequence = stores.sequence();
@@ -121,6 +125,14 @@ final class MaintenanceSearches {
     }
   }
 
+  Supplier<GroupFamily> groupFamily(CatalogQuery.FindGroupFamily query, AttemptRegistry attempts) {
+    ClusterTopology topology = nodes.topology();
+    var finder =
+        new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), topology, this::ownerOf);
+    List<JobAttempt> running = List.copyOf(attempts.liveAttempts().values());
+    return () -> loads.addTo(finder.find(query), query, topology, running);
+  }
+
   Supplier<List<MisplacedTable>> misplacedTables(CatalogQuery.FindMisplacedTables query) {
     List<TableVersionSet> published =
         List.copyOf(
@@ -128,8 +140,8 @@ final class MaintenanceSearches {
     ClusterTopology topology = nodes.topology();
     Predicate<String> canBeRewritten = canBeRewritten();
     return () ->
-        new MisplacedTableFinder(published, topology, this::ownerOf)
-            .find(query).stream()
+        new MisplacedTableFinder(published, topology, this::ownerOf, query)
+            .find().stream()
                 .filter(
                     step -> step.secondLayout().isPresent() || canBeRewritten.test(step.table()))
                 .toList();
@@ -151,7 +163,7 @@ final class MaintenanceSearches {
     return name -> copies.canReplaceAllFilesOf(Objects.requireNonNull(byName.get(name)));
   }
 
-  String ownerOf(String name) {
+  private String ownerOf(String name) {
     synchronized (stateLock) {
       return accessControl.ownerOf(directory.keyOf(name));
     }

@@ -13,18 +13,25 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
-/** Schedules the steps by which co-location groups widen, move and merge. For one thread. */
+/**
+ * Schedules the steps by which co-location groups widen, narrow, move and merge. For one thread.
+ */
 public final class RegroupJobGenerator implements MaintenanceJobGenerator {
   /** A group's tables are rewritten for its load only once that has lasted so long. */
   public static final Duration LASTING_LOAD = Duration.ofMinutes(1);
 
+  /** Longer than the time from one night to the next, so that a daily peak keeps its workers. */
+  public static final Duration LASTING_CALM = Duration.ofHours(30);
+
   private static final int WORKERS_FOR_EACH_JOB = 32;
   private static final int MOST_JOBS_AT_ONCE = 16;
   private static final double BUSY_TASKS_PER_CORE = 2;
+  private static final double OCCUPIED_TASKS_PER_CORE = 1;
 
   /** The search reads every table, so it may take one part in this many of the catalog's time. */
   private static final int PAUSE_FOR_EACH_SEARCH = 50;
@@ -35,8 +42,10 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
   private final Supplier<ClusterTopology> topology;
   private final WorkloadProfileUpdater history;
   private final ToDoubleFunction<WorkerId> queue;
+  private final Predicate<WorkerId> hasFullLink;
   private final Supplier<Duration> clock;
   private final Map<WorkerId, Duration> busySince = new HashMap<>();
+  private final Map<MisplacedTable, Duration> dueSince = new HashMap<>();
   private Duration nextSearch;
 
   /**
@@ -49,11 +58,13 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
       Supplier<ClusterTopology> topology,
       WorkloadProfileUpdater history,
       ToDoubleFunction<WorkerId> queue,
+      Predicate<WorkerId> hasFullLink,
       Supplier<Duration> clock) {
     this.catalog = catalog;
     this.topology = topology;
     this.history = history;
     this.queue = queue;
+    this.hasFullLink = hasFullLink;
     this.clock = clock;
     this.nextSearch = clock.get();
   }
@@ -66,14 +77,23 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
     }
     var query =
         new CatalogQuery.FindMisplacedTables(
-            history.profile().crossings(CatalogQuery.MAX_PAGE), busy);
+            history.profile().crossings(CatalogQuery.MAX_PAGE),
+            history.tableUses().sample(clock.get(), CatalogQuery.MAX_PAGE),
+            busy,
+            topology.get().workers().keySet().stream().filter(this::isOccupied).toList());
     Duration start = clock.get();
     List<MisplacedTable> misplaced = catalog.call(query);
     Duration pause =
         Comparators.min(
             clock.get().minus(start).multipliedBy(PAUSE_FOR_EACH_SEARCH), LONGEST_PAUSE);
     nextSearch = start.plus(pause);
+    dueSince.keySet().retainAll(Set.copyOf(misplaced));
+    misplaced.forEach(step -> dueSince.putIfAbsent(step, start));
     return misplaced.stream()
+        .filter(
+            step ->
+                !step.needsLastingCalm()
+                    || start.minus(dueSince.get(step)).compareTo(LASTING_CALM) >= 0)
         .map(table -> MaintenanceJob.alterTable(table.table(), actionFor(table)))
         .toList();
   }
@@ -82,6 +102,10 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
   @Override
   public int jobsAtOnce() {
     return Math.clamp(topology.get().up().size() / WORKERS_FOR_EACH_JOB, 1, MOST_JOBS_AT_ONCE);
+  }
+
+  private boolean isOccupied(WorkerId worker) {
+    return queue.applyAsDouble(worker) > OCCUPIED_TASKS_PER_CORE || hasFullLink.test(worker);
   }
 
   private List<WorkerId> longBusyWorkers(Duration now) {

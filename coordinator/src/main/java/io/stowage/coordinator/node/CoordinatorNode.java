@@ -302,6 +302,7 @@ public final class CoordinatorNode implements AutoCloseable {
             membership.view()::topology,
             jobs.workload(),
             membership.loadMonitor()::tasksPerCore,
+            membership.loadMonitor()::networkMayDelay,
             () -> Duration.ofNanos(System.nanoTime())),
         "choosing second layouts",
         new SecondLayoutJobGenerator(

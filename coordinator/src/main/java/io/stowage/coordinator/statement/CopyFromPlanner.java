@@ -47,7 +47,7 @@ record CopyFromPlanner(
           CopyInputLoader loader = attemptContext.load(spool, fields);
           TableManifest loaded = loader.run();
           PlanningSnapshot with =
-              new JobGroupChooser(targets.catalog(), snapshot)
+              new JobGroupChooser(targets.catalog(), snapshot, true)
                   .forOutput(write, loaded.table().statistics()::bytes)
                   .orElse(snapshot)
                   .with(loaded.table());

@@ -10,6 +10,7 @@ import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Table;
+import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Comparator;
 import java.util.List;
@@ -20,8 +21,10 @@ import java.util.function.LongSupplier;
  * Chooses the co-location group that a job runs in and writes to. That is the group of its largest
  * partitioned table, so outputs stay with their inputs. A job without one, such as a load, takes
  * the group of its user's other tables in the schema, and widens it if the new table needs that.
+ *
+ * @param willRun whether the statement is more than explained, so that other loads should follow it
  */
-record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
+record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot, boolean willRun) {
   /** An estimate of up to so many times the inputs' real size may widen their group. */
   private static final int MOST_TRUSTED_GROWTH = 4;
 
@@ -37,7 +40,11 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     if (inherited.isPresent() || !widths().isDivided() || target.isEmpty()) {
       return snapshot.in(inherited.orElse(ColocationGroup.CLUSTER));
     }
-    return snapshot.in(suiting(familyOf(largest, target.get()), bytes));
+    return snapshot.in(
+        largest
+            .map(table -> familyOf(table.name(), Optional.empty(), 0))
+            .orElseGet(() -> familyOfNew(target.get(), 0))
+            .groupFor(snapshot.topology(), bytes));
   }
 
   /**
@@ -59,7 +66,19 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
       return Optional.empty();
     }
     if (inputsOf(create).stream().noneMatch(JobGroupChooser::isSpread)) {
-      return Optional.of(suiting(familyOf(Optional.empty(), create.table()), estimate.getAsLong()))
+      long bytes = estimate.getAsLong();
+      boolean staysInGroup =
+          create
+              .layout()
+              .partitioning()
+              .filter(
+                  clause ->
+                      !(clause instanceof LayoutClauses.Replicated
+                          || clause instanceof LayoutClauses.Unpartitioned))
+              .isPresent();
+      return Optional.of(
+              familyOfNew(create.table(), staysInGroup ? bytes : 0)
+                  .groupFor(snapshot.topology(), bytes))
           .filter(group -> !group.equals(snapshot.group()))
           .map(snapshot::in);
     }
@@ -79,8 +98,8 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
       return Optional.empty();
     }
     long bytes = estimate.getAsLong();
-    return ifOverwhelmed(insert, old.slices().group(), bytes)
-        .or(() -> widerForLoad(insert, old.slices().group(), bytes))
+    return widerForLoad(insert, old.slices().group(), bytes)
+        .or(() -> ifOverwhelmed(insert, old.slices().group(), bytes))
         // Choosing range bounds is a new layout version in any case.
         .filter(
             _ ->
@@ -101,16 +120,15 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
     if (inputsOf(insert).stream().anyMatch(table -> table.statistics().bytes() > 0)) {
       return Optional.empty();
     }
-    return Optional.of(
-            catalog.call(new CatalogQuery.FindGroupFamily(insert.table(), Optional.empty())))
+    return Optional.of(familyOf(insert.table(), Optional.empty(), bytes))
         .filter(family -> family.id() == group.id())
-        .map(family -> suiting(family, bytes))
+        .map(family -> family.groupFor(snapshot.topology(), bytes))
         .filter(wider -> wider.id() == group.id() && widthOf(wider) > widthOf(group));
   }
 
   /**
-   * A group's tables follow its widest, and never go back. So an output that is only thought to be
-   * far larger than its inputs goes to another group, instead of widening theirs.
+   * Widening a group has its tables written again. So an output that is only thought to be far
+   * larger than its inputs goes to another group, instead of widening theirs.
    */
   private Optional<ColocationGroup> ifOverwhelmed(
       SqlStatement statement, ColocationGroup group, long bytes) {
@@ -128,35 +146,25 @@ record JobGroupChooser(Catalog catalog, PlanningSnapshot snapshot) {
   }
 
   /** A table that is loaded anew stays in its group, which may have been merged with another. */
-  private GroupFamily familyOf(Optional<Table> input, String target) {
-    GroupFamily family =
-        catalog.call(
-            input
-                .map(table -> new CatalogQuery.FindGroupFamily(table.name(), Optional.empty()))
-                .orElseGet(
-                    () ->
-                        new CatalogQuery.FindGroupFamily(
-                            target, Optional.of(snapshot.user().currentName()))));
+  private GroupFamily familyOfNew(String target, long bytes) {
+    GroupFamily family = familyOf(target, Optional.of(snapshot.user().currentName()), bytes);
     return groupOf(snapshot.stored())
-        .filter(
-            replaced -> input.isEmpty() && replaced.id() != family.id() && !replaced.spansCluster())
-        .map(replaced -> new GroupFamily(replaced.id(), List.of(replaced)))
+        .filter(replaced -> replaced.id() != family.id() && !replaced.spansCluster())
+        .map(
+            replaced ->
+                new GroupFamily(
+                    replaced.id(),
+                    List.of(replaced),
+                    snapshot.stored().stream()
+                        .mapToLong(table -> table.statistics().bytes())
+                        .sum()))
         .orElse(family);
   }
 
-  private ColocationGroup suiting(GroupFamily family, long bytes) {
-    return family.versions().stream()
-        .filter(group -> !widths().isTooWide(widthOf(group), (double) bytes))
-        .max(Comparator.comparingInt(this::widthOf))
-        .map(
-            group ->
-                widths().isTooNarrow(widthOf(group), (double) bytes)
-                    ? resized(group, bytes)
-                    : group)
-        .orElseGet(
-            () ->
-                GroupCopysetChooser.create(
-                    snapshot.topology(), family.id(), widths().widthFor((double) bytes)));
+  private GroupFamily familyOf(String table, Optional<String> creator, long loading) {
+    return catalog.call(
+        new CatalogQuery.FindGroupFamily(
+            table, creator, Optional.of(loading).filter(bytes -> willRun && bytes > 0)));
   }
 
   private ColocationGroup resized(ColocationGroup group, long bytes) {

@@ -64,8 +64,8 @@ record RegroupPlanner(
   }
 
   /**
-   * The other tables of a group follow the widest, and may be other users'. So only the system and
-   * {@code admin} widen a group. Otherwise the table leaves it for a new one.
+   * The other tables of a group follow a declared width, and may be other users'. So only the
+   * system and {@code admin} widen a group. Otherwise the table leaves it for a new one.
    */
   private TablePartitioning.Partitioned resized(TablePartitioning.Partitioned old, long version) {
     ColocationGroup group = old.slices().group();
@@ -80,16 +80,15 @@ record RegroupPlanner(
           "table \"%s\" cannot have %d slices; give a power of two, or at least the cluster's %d"
               .formatted(statement.table(), width, placement().slices()));
     }
-    boolean stays =
-        snapshot.user().equals(UserIdentity.SYSTEM)
-            || (snapshot.user().equals(UserIdentity.ADMIN) && width > before);
-    return old.in(
-        stays
+    boolean isSystem = snapshot.user().equals(UserIdentity.SYSTEM);
+    ColocationGroup next =
+        isSystem || (snapshot.user().equals(UserIdentity.ADMIN) && width > before)
             ? GroupCopysetChooser.resized(
                 snapshot.topology(), group.withId(idOf(group, statement.table())), width)
             : GroupCopysetChooser.create(
-                snapshot.topology(), KeyHash.combine(group.id(), version) | 1, width),
-        width);
+                snapshot.topology(), KeyHash.combine(group.id(), version) | 1, width);
+    boolean isDeclared = !isSystem && (statement.slices().isPresent() || group.declared());
+    return old.in(isDeclared ? next.asDeclared() : next, width);
   }
 
   /** On a cluster of many groups, a table that names none counts as in that of its family. */

@@ -158,7 +158,7 @@ public final class StatementPlanner {
     if (statement instanceof SqlStatement.Explain) {
       snapshot.requireRightToSeePlan();
     }
-    planAgainst(new JobGroupChooser(catalog, snapshot).forInputs(statement));
+    planAgainst(groupChooser(request).forInputs(statement));
     return switch (statement) {
       case SqlStatement.ChangeRows change ->
           guarded(change, changePlanner(change, request).planStatement(_ -> StatementRows.NONE));
@@ -218,6 +218,12 @@ public final class StatementPlanner {
     };
   }
 
+  private JobGroupChooser groupChooser(StatementRequest request) {
+    boolean willRun =
+        !(request.statement() instanceof SqlStatement.Explain explain) || explain.analyze();
+    return new JobGroupChooser(catalog, snapshot, willRun);
+  }
+
   private void planAgainst(PlanningSnapshot regrouped) {
     snapshot = regrouped;
     targets = new TableChangeBuilder(catalog, regrouped);
@@ -227,8 +233,7 @@ public final class StatementPlanner {
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery query = bindInGroup(statement, request);
     Optional<PlanningSnapshot> regrouped =
-        new JobGroupChooser(catalog, snapshot)
-            .forOutput(statement, () -> optimize(statement, query).outputBytes());
+        groupChooser(request).forOutput(statement, () -> optimize(statement, query).outputBytes());
     regrouped.ifPresent(this::planAgainst);
     return regrouped.isEmpty() ? query : bindInGroup(statement, request);
   }

@@ -193,10 +193,10 @@ public final class TaskPlanner {
               1,
               Math.max(
                   locations.slices(),
-                  locations
-                      .topology()
-                      .groupWidths()
-                      .widthFor((double) series.count() * Long.BYTES)));
+                  Math.clamp(
+                      series.count() / splits.splitRows(),
+                      1,
+                      locations.topology().placement().slices())));
       return IntStream.range(0, count)
           .mapToObj(
               i ->

@@ -37,6 +37,7 @@ public final class WorkloadProfileUpdater {
 
   private final Catalog catalog;
   private final WorkloadLayoutProfile profile = new WorkloadLayoutProfile();
+  private final TableUseTracker tableUses = new TableUseTracker();
 
   /**
    * Is held during calls to the catalog, so it is not a monitor, which the simulation cannot wait
@@ -56,6 +57,10 @@ public final class WorkloadProfileUpdater {
   /** The profile as of the last {@link #catchUp}. This never waits for the catalog. */
   public WorkloadLayoutProfile profile() {
     return profile;
+  }
+
+  public TableUseTracker tableUses() {
+    return tableUses;
   }
 
   /** Adds the jobs that have ended since the last call, and returns the profile. */
@@ -113,6 +118,10 @@ public final class WorkloadProfileUpdater {
   private void add(JobRecord job) {
     if (job.state() != JobState.DONE) {
       return;
+    }
+    if (!job.submission().principal().equals(UserIdentity.SYSTEM)) {
+      job.attempt()
+          .ifPresent(attempt -> tableUses.add(attempt, job.metrics().counters().cpuMicros()));
     }
     long shuffled = job.metrics().counters().shuffledBytes();
     Optional<SqlStatement> statement = layoutStatement(job);

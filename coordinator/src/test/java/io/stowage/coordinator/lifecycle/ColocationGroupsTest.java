@@ -8,10 +8,8 @@ import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -54,18 +52,14 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     assertThat(lastJob("shuffled_bytes")).isLessThan(2000);
   }
 
-  /** Runs the background jobs until none is left, while these workers have been busy for long. */
-  private void regroup(Set<WorkerId> busy) {
+  /** Runs the background jobs until none is left. */
+  private void regroup() {
     InMemoryTestCluster.TestCoordinator first = cluster.first();
     var history = new WorkloadProfileUpdater(first);
     var _ = history.catchUp();
     var generator =
         new RegroupJobGenerator(
-            first,
-            first.view::topology,
-            history,
-            worker -> busy.contains(worker) ? 9 : 0,
-            () -> now);
+            first, first.view::topology, history, _ -> 0, _ -> false, () -> now);
     var runner = new MaintenanceRunner(first, first.view, first.jobs, () -> now);
     InMemoryTestCluster.eventually(
         () -> {
@@ -98,11 +92,11 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     assertThat(client.run(JOIN)).isEqualTo(JOINED);
     assertThat(lastJob("shuffled_bytes")).isBetween(100_000L, lastJob("naive_bytes") / 2);
     assertThat(lastJob("sorted_rows")).isZero();
-    regroup(Set.of());
+    regroup();
     assertThat(slices("a").group().liesWith(slices("b").group())).isFalse();
 
     IntStream.range(0, 10).forEach(_ -> client.run(JOIN));
-    regroup(Set.of());
+    regroup();
     assertJoinsInPlace();
   }
 
@@ -115,7 +109,7 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     cluster.first().connect(BuiltInUsers.ADMIN).run("ALTER TABLE a REGROUP SLICES 16");
     assertThat(client.run(JOIN)).isEqualTo(JOINED);
 
-    regroup(Set.of());
+    regroup();
     assertJoinsInPlace();
     assertThat(client.run("SELECT partitions FROM system.tables ORDER BY name"))
         .isEqualTo("16\n4\n3");
@@ -132,27 +126,12 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     Scheme before = slices("b");
     for (String action : List.of("SLICES 16", "SLICES 1", "", "SLICES 1000")) {
       client.run("ALTER TABLE a REGROUP " + action);
-      regroup(Set.of());
+      regroup();
       assertThat(slices("b")).isEqualTo(before).isNotEqualTo(slices("a"));
       assertThat(client.run(JOIN)).isEqualTo(JOINED);
     }
     client.run("ALTER TABLE a REGROUP WITH b");
     cluster.repair();
-    assertJoinsInPlace();
-  }
-
-  @Test
-  void aBusyGroupWidensWhileOtherMachinesAreIdle() {
-    client.run(load("a", BY_KEY));
-    client.run(load("b", BY_KEY));
-    regroup(Set.copyOf(cluster.engine().workers()));
-    assertThat(slices("b").partitions()).isEqualTo(4);
-
-    regroup(
-        cluster.manifest("a").files().stream()
-            .flatMap(file -> file.holders().stream())
-            .collect(Collectors.toSet()));
-    assertThat(slices("b").partitions()).isEqualTo(8);
     assertJoinsInPlace();
   }
 
@@ -235,17 +214,17 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     client.run(load("a", BY_KEY));
     Scheme before = slices("a");
     var bob = cluster.first().connect("bob");
-    // 40 million rows of twenty columns are expected.
+    // 40 million rows of forty columns are expected.
     String nothing =
         "SELECT x.k + y.k AS k, %s FROM a x JOIN a y ON 2 * x.v = 2 * y.v + 1"
             .formatted(
-                IntStream.range(1, 20)
+                IntStream.range(1, 40)
                     .mapToObj("x.k - %1$d * y.k AS c%1$d"::formatted)
                     .collect(Collectors.joining(", ")));
     bob.run("CREATE TABLE c %s AS %s".formatted(BY_KEY, nothing));
     bob.run("CREATE TABLE d %s AS %s LIMIT 0".formatted(BY_KEY, nothing));
-    bob.run("INSERT INTO d " + nothing + " UNION ALL SELECT 1" + ", 1".repeat(19));
-    regroup(Set.of());
+    bob.run("INSERT INTO d " + nothing + " UNION ALL SELECT 1" + ", 1".repeat(39));
+    regroup();
     assertThat(slices("c").partitions()).isGreaterThan(4).isEqualTo(slices("d").partitions());
     assertThat(slices("a")).isEqualTo(before);
   }

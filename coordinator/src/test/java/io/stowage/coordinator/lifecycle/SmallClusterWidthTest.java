@@ -55,7 +55,12 @@ class SmallClusterWidthTest {
       }
 
       assertThat(admin.run("SELECT name FROM system.layouts WHERE rows_behind = 0")).isEqualTo("j");
-      assertThat(cluster.first().call(new CatalogQuery.FindMisplacedTables(List.of(), List.of())))
+      assertThat(
+              cluster
+                  .first()
+                  .call(
+                      new CatalogQuery.FindMisplacedTables(
+                          List.of(), List.of(), List.of(), List.of())))
           .isEmpty();
     }
   }
@@ -64,11 +69,11 @@ class SmallClusterWidthTest {
   void aLoadWidensItsEmptyTableAndTheNextFollows() {
     try (var cluster = InMemoryTestCluster.withCores(folder, 4, 8)) {
       var client = cluster.connect();
-      client.run("CREATE TABLE a (k BIGINT) PARTITIONED BY HASH (k)");
+      client.run("CREATE TABLE a (k BIGINT, l BIGINT) PARTITIONED BY HASH (k)");
       client.run("CREATE TABLE b (k BIGINT) PARTITIONED BY HASH (k)");
       // The filter is expected to keep a good part of the rows, and keeps one.
       client.run(
-          "INSERT INTO a SELECT k FROM generate_series(1::bigint, 60000000) g(k) WHERE k / 60000000 <> 0");
+          "INSERT INTO a SELECT k, k - 1 FROM generate_series(1::bigint, 60000000) g(k) WHERE k / 60000000 <> 0");
       client.run("INSERT INTO b VALUES (60000000)");
 
       assertThat(client.run("SELECT partitions FROM system.tables")).isEqualTo("16\n16");

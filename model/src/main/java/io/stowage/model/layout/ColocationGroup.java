@@ -23,8 +23,9 @@ import java.util.List;
  *     then lies at its own position on the ring.
  * @param ownSlices the width of a group that spans the cluster with more or fewer slices than it;
  *     otherwise 0
+ * @param declared whether somebody gave it this width by hand, so that it is never narrowed
  */
-public record ColocationGroup(long id, List<Integer> points, int ownSlices) {
+public record ColocationGroup(long id, List<Integer> points, int ownSlices, boolean declared) {
   /** The group of all tables of a small cluster, and of those from before cluster version 6. */
   public static final ColocationGroup CLUSTER = new ColocationGroup(0, List.of());
 
@@ -37,11 +38,16 @@ public record ColocationGroup(long id, List<Integer> points, int ownSlices) {
   }
 
   public ColocationGroup(long id, List<Integer> points) {
-    this(id, points, 0);
+    this(id, points, 0, false);
   }
 
   public ColocationGroup withId(long other) {
-    return new ColocationGroup(other, points, ownSlices);
+    return new ColocationGroup(other, points, ownSlices, declared);
+  }
+
+  /** The same, with a width that was given by hand. {@link #CLUSTER} has no other to take. */
+  public ColocationGroup asDeclared() {
+    return equals(CLUSTER) ? this : new ColocationGroup(id, points, ownSlices, true);
   }
 
   public boolean spansCluster() {

@@ -2,8 +2,9 @@ package io.stowage.model.layout;
 
 /**
  * Chooses the width of a {@link ColocationGroup} from the bytes of its largest table, counted as in
- * {@code DataSize}. On 1,000 slices, a table of 50 MB gets 4 slices, one of 1 GB gets 32, one of 10
- * GB gets 128, and one of 1 TB gets 512. See journal/placement-groups.md for the measurements.
+ * {@code DataSize}. On 2,000 slices, a table of 50 MB gets 4 slices, one of 500 MB gets 8, one of
+ * 10 GB gets 64, and one of 1 TB gets 512. A width then serves until its table is four times as
+ * large. See journal/widths-that-pay.md for the measurements.
  *
  * @param narrowest the width of a group of tiny tables
  * @param clusterSlices the slices of the cluster, about one for each core
@@ -11,8 +12,8 @@ package io.stowage.model.layout;
  * @param isSmall whether the cluster is so small that every group lies on all its workers
  */
 public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boolean isSmall) {
-  /** About 25 ms of a usual job's work. Its tasks and files cost 7 ms for each slice besides. */
-  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 32 << 20);
+  /** About 50 ms of a usual job's work. Its tasks and files cost 12 ms for each slice besides. */
+  public static final long SLICE_BYTES = Long.getLong("stowage.placement.sliceBytes", 64 << 20);
 
   /**
    * On a cluster of up to so many cores, every group spans all workers. So no table ever has to
@@ -27,19 +28,28 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
   private static final int NARROWEST_ON_ALL_WORKERS = 2 * NARROWEST;
 
   /** In a group of up to this width, even the smallest tables are co-located with the others. */
-  private static final int WIDTH_FOR_ANY_TABLE = 128;
+  private static final int WIDTH_FOR_ANY_TABLE = 32;
 
   /**
    * An exchange makes a call for each pair of slices, and usually moves a few percent of a table's
    * bytes. With less than this for each pair, its calls would cost more than its rows.
    */
-  private static final double BYTES_PER_PAIR_OF_SLICES = SLICE_BYTES / 8.0;
+  private static final double BYTES_PER_PAIR_OF_SLICES = SLICE_BYTES / 16.0;
 
-  /** A wider group has only tables that fill at least one part in so many of each slice. */
-  private static final int MOST_SPARSE = 256;
+  /**
+   * A wider group has only tables that fill at least one part in so many of each slice. Moving
+   * fewer rows for a join takes less time than the slice's task and files.
+   */
+  private static final int MOST_SPARSE = 32;
 
   /** Slices that are filled to less than one part in so many are never split. */
-  private static final int WORTH_WIDENING_AT_ONE_IN = 4;
+  private static final int WORTH_WIDENING_AT_ONE_IN = 8;
+
+  /**
+   * A width is kept for tables of up to so many times the size that it was chosen for. Tables that
+   * are loaded together then share a width, whichever of them comes first.
+   */
+  private static final int TOLERATED_GROWTH = 4;
 
   /** Rows leave their group once they are expected to be this many times too much for it. */
   private static final int MOST_CROWDED = 16;
@@ -49,7 +59,7 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
    * repair over more links. That is worth their cost only once each slice has this many times
    * {@link #SLICE_BYTES}.
    */
-  private static final int FULLNESS_BEYOND_CORES = 16;
+  private static final int FULLNESS_BEYOND_CORES = 8;
 
   public static GroupWidthPolicy undivided(int slices) {
     return new GroupWidthPolicy(slices, slices, slices, true);
@@ -87,7 +97,7 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
 
   /** The width of a new group for a table of this size. */
   public int widthFor(double bytes) {
-    int most = slicesWorthConnecting(bytes);
+    int most = (int) Math.sqrt(bytes / BYTES_PER_PAIR_OF_SLICES);
     int width = rounded(Math.max(narrowest, Math.min(most, slicesFilledBy(bytes))));
     while (width < Math.min(most, slicesFilledBy(bytes / FULLNESS_BEYOND_CORES))) {
       width *= 2;
@@ -111,7 +121,28 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
    */
   public boolean isTooNarrow(int width, double bytes) {
     return slicesFilledBy(bytes * WORTH_WIDENING_AT_ONE_IN) > width
-        && 2L * widthFor(bytes) >= 3L * width;
+        && 2L * widthFor(bytes / TOLERATED_GROWTH) >= 3L * width;
+  }
+
+  /**
+   * Whether a new table should be wider than its group. It costs little to leave behind tables that
+   * are much smaller, so only then does it get more slices than it must have.
+   *
+   * @param largest the bytes of the group's largest table so far
+   */
+  public boolean widensGroup(int width, double bytes, double largest) {
+    return isTooNarrow(
+        width, bytes > TOLERATED_GROWTH * largest ? TOLERATED_GROWTH * bytes : bytes);
+  }
+
+  /** Whether a table of this size can have any say in the width of its group. */
+  public boolean mattersForWidth(double bytes) {
+    return widthFor(TOLERATED_GROWTH * bytes) > narrowest;
+  }
+
+  /** Whether a table of this size, even if it doubled, would be given fewer slices. */
+  public boolean hasSlicesToSpare(int width, double bytes) {
+    return 2L * width >= 3L * widthFor(2 * bytes);
   }
 
   /** Whether a table of this size is better moved for each join than kept in so many files. */
@@ -123,14 +154,10 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
 
   /** Whether so many bytes are too much for the width, even if they are a poor estimate. */
   public boolean overwhelms(int width, double bytes) {
-    return isDivided() && isTooNarrow(width, bytes / MOST_CROWDED);
+    return isDivided() && isTooNarrow(width, bytes * TOLERATED_GROWTH / MOST_CROWDED);
   }
 
   private int slicesFilledBy(double bytes) {
     return (int) Math.min(widest, Math.ceil(bytes / (double) SLICE_BYTES));
-  }
-
-  private static int slicesWorthConnecting(double bytes) {
-    return Math.max(WIDTH_FOR_ANY_TABLE, (int) Math.sqrt(bytes / BYTES_PER_PAIR_OF_SLICES));
   }
 }

@@ -9,19 +9,21 @@ class GroupWidthPolicyTest {
   @ParameterizedTest
   @CsvSource({
     "0.05, 4",
-    "1, 32",
-    "10, 128",
+    "0.5, 8",
+    "1, 16",
+    "10, 64",
     "60, 128",
     "70, 256",
     "800, 512",
     "2000, 2000",
     "70000, 8000"
   })
-  void beyond128SlicesTheWidthFollowsTheRootOfTheBytes(double gigabytes, int width) {
+  void beyond16SlicesTheWidthFollowsTheRootOfTheBytes(double gigabytes, int width) {
     var policy = GroupWidthPolicy.of(2000, 2000, 2000, 16_000);
     double bytes = gigabytes * (1 << 30);
 
     assertThat(policy.widthFor(bytes)).isEqualTo(width);
-    assertThat(policy.isTooNarrow(width, bytes)).isFalse();
+    assertThat(policy.isTooNarrow(width, 4 * bytes)).isFalse();
+    assertThat(policy.hasSlicesToSpare(width, bytes)).isFalse();
   }
 }

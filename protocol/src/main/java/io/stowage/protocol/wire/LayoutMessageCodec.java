@@ -88,7 +88,8 @@ public final class LayoutMessageCodec {
           .getGroupBuilder()
           .setId(scheme.group().id())
           .addAllPoints(scheme.group().points())
-          .setOwnSlices(scheme.group().ownSlices());
+          .setOwnSlices(scheme.group().ownSlices())
+          .setDeclared(scheme.group().declared());
     }
     if (scheme.partitions() > scheme.original().partitions()) {
       IntStream.range(1, scheme.partitions())
@@ -120,7 +121,8 @@ public final class LayoutMessageCodec {
                 new ColocationGroup(
                     message.getGroup().getId(),
                     message.getGroup().getPointsList(),
-                    message.getGroup().getOwnSlices()));
+                    message.getGroup().getOwnSlices(),
+                    message.getGroup().getDeclared()));
     return message.getAddedBoundsCount() == 0
         ? original
         : original.grownAt(each(message.getAddedBoundsList(), LayoutMessageCodec::decode));

@@ -6,6 +6,7 @@ import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.optimizer.PlannerMode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Future;
@@ -19,6 +20,8 @@ import java.util.stream.Stream;
  */
 public final class RegroupingScenario implements BiFunction<Long, Boolean, SimulationResult> {
   private static final int STEPS = 8;
+  private static final int STEADY_ROUNDS = 3;
+  private static final int READS_IN_A_ROUND = 10;
   private static final Duration LONGEST_FAULT_PHASE = Duration.ofSeconds(45);
   private static final Duration AFTERMATH = Duration.ofSeconds(35);
 
@@ -57,6 +60,28 @@ public final class RegroupingScenario implements BiFunction<Long, Boolean, Simul
     SimulationScenario.heal(simulation, checker);
     SimulationScenario.finish(
         simulation, List.of(SimulationScenario.start(process, () -> workload.verify(admin))));
+    SimulationScenario.finish(
+        simulation,
+        List.of(SimulationScenario.start(process, () -> checkRest(simulation, workload, admin))));
+  }
+
+  /** The same queries, again and again, may move the tables at first, but then no more. */
+  private static void checkRest(
+      SimulationEventLoop simulation, SimulationWorkload workload, SimulatedSqlClient admin)
+      throws InterruptedException {
+    List<SimulatedClientAnswer> versions = new ArrayList<>();
+    for (int round = 0; round < STEADY_ROUNDS; round++) {
+      for (int read = 0; read < READS_IN_A_ROUND; read++) {
+        workload.read(admin);
+        admin.pause();
+      }
+      versions.add(admin.ask("SELECT layout_version FROM system.tables ORDER BY name"));
+    }
+    simulation.check(
+        versions.getLast() instanceof SimulatedClientAnswer.Done
+            && versions.getLast().equals(versions.get(STEADY_ROUNDS - 2)),
+        "a steady load had tables regrouped again and again",
+        versions.toString());
   }
 
   /** The workload sometimes replicates a table, which is then in no group. */

@@ -1,0 +1,55 @@
+# Widths that pay
+
+[docs/placement.md](../docs/placement.md) says what was built, and [an earlier entry](placement-groups.md) why there are groups. Figures are measured unless they are marked as calculated.
+
+**The invariant:** a table's width follows its bytes and its load, a steady load causes no repeated regrouping, and a table is written again only if that pays.
+
+## The problem
+[On 500 machines](target-mix-on-500-machines.md), half a second of work was cut for 32 workers, and `vehicles` lay on 979. A job costs about 12 ms for each slice, whatever its rows.
+The large set was written a second time after its load, which moved 506 GB. During the night 302 outputs were regrouped, and 194 of them were dropped before that had ended.
+
+All three had one cause besides the size of a slice: every table followed the widest of its group, at once and whether or not any job gained.
+
+## How wide
+Processor milliseconds of all nodes for a freight job at scale 4, without the compilers, at 04b6a0b5 with other sizes of a slice. The widths took turns on five cores.
+
+| Cluster | 32 slices | 8 | 4 |
+|---|---|---|---|
+| 32 workers of one core | 2,475 | 939; later 727 | 607 |
+| 4 workers of 8 cores | 902 | 615 | |
+
+| Option | Verdict |
+|---|---|
+| 128 MB a slice, and the others follow | The widths that were measured. But `shipments` is loaded before `scans`, which is 2.7 times as large, so it is written twice. |
+| 128 MB, and a width is kept up to four times that | By calculation a set of 1.5 GB gets 4 slices. Its 12 workers are too few for the mix's busiest set. |
+| **64 MB, kept up to four times that** | Chosen. That set gets 8 slices, the medium sets 64 and the large one 256. |
+| No limit by the root of the bytes | A pair of slices costs as much as 250 KB of rows. The root now rules from 16 slices, and not from 128. |
+
+## Loads side by side
+A load saw only the published tables, so six that ran at once chose up to three widths. The catalog's leader now remembers, outside its log, what it has told each running load.
+Our first version remembered only loads that needed more than the fewest slices. At scale 4 `shipments` did not, so `scans` took itself for the first large table, and the night wrote two tables again.
+
+| Not built | Why |
+|---|---|
+| Waiting for other loads to be planned | `scans` is sent only when an earlier table has been loaded. |
+| A command that reserves the width | A stored format and its expiry, where forgetting costs only one rewrite. |
+
+A generated load now has a task for every 2 million rows, up to all the cluster's cores, instead of one for each slice.
+
+## When a rewrite pays
+A table is expected to be used as often again as it has been. So it moves when its place has cost as much as moving it, which is at most twice the best choice in hindsight.
+Bytes that joins moved are measured. Too many or too few tasks are not, so 8 reads stand in for them. While its workers are full, the price is four times as high.
+
+| Not built | Why |
+|---|---|
+| Following by age | An old output that nobody reads gains nothing. |
+| Only on an idle cluster | On a cluster that is always busy, joins would move rows for ever. |
+
+## Load
+A group widened whenever its workers were busy, even with other groups' jobs. Now its own tasks must take a tenth of their cores. On 500 machines tasks had a fifth of a full machine, which two workers shared.
+It narrows only to a width at which they would take under a twentieth, so no load satisfies both. That must last 30 hours, since a night comes every 24. A load that comes once a week still widens and narrows its group each week.
+
+Narrowing by the workers' queues was rejected: a group's workers are calm because it was widened, and those of a shared cluster never are.
+A width that was given by hand is marked in the group, since narrowing would otherwise undo it.
+
+`WidthsFollowUseTest` runs five loads for a week of nights each. `RegroupingSimulationTest` checks that steady queries leave the layouts alone once the faults have ended.

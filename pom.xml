@@ -20,6 +20,7 @@
     <!-- Planning -->
     <module>sql</module>
     <module>optimizer</module>
+    <module>scheduler</module>
 
     <!-- Data -->
     <module>columns</module>
@@ -77,6 +78,11 @@
       <dependency>
         <groupId>io.stowage</groupId>
         <artifactId>stowage-optimizer</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.stowage</groupId>
+        <artifactId>stowage-scheduler</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class ArchitectureTest {
           entry("model", List.of()),
           entry("sql", List.of("columns")),
           entry("optimizer", List.of("columns")),
+          entry("scheduler", List.of("model")),
           entry("columns", List.of("model")),
           entry("storage", List.of("columns")),
           entry("execution", List.of("storage")),
@@ -42,7 +44,9 @@ final class ArchitectureTest {
           entry("protocol", List.of("model")),
           entry("catalog", List.of("protocol")),
           entry("worker", List.of("execution", "protocol")),
-          entry("coordinator", List.of("sql", "optimizer", "catalog", "storage", "iceberg")),
+          entry(
+              "coordinator",
+              List.of("sql", "optimizer", "scheduler", "catalog", "storage", "iceberg")),
           entry("gateway", List.of("coordinator")),
           entry("cli", List.of("gateway", "worker")),
           entry("bench", List.of("cli")),
@@ -89,10 +93,10 @@ final class ArchitectureTest {
           .resideInAPackage("com.google.common..");
 
   @ArchTest
-  static final ArchRule MODEL_AND_OPTIMIZER_DO_NO_IO =
+  static final ArchRule PURE_MODULES_DO_NO_IO =
       noClasses()
           .that()
-          .resideInAnyPackage(packages(Stream.of("model", "optimizer")))
+          .resideInAnyPackage(packages(Stream.of("model", "optimizer", "scheduler")))
           .should()
           .dependOnClassesThat(
               resideInAnyPackage(
@@ -104,6 +108,16 @@ final class ArchitectureTest {
                   // The JSON parser declares IOException although it reads a String.
                   .and(not(belongToAnyOf(Serializable.class, IOException.class))))
           .orShould(ACCESS_STANDARD_STREAMS);
+
+  @ArchTest
+  static final ArchRule THE_SCHEDULER_HAS_NO_CLOCK_OR_THREADS =
+      noClasses()
+          .that()
+          .resideInAPackage("io.stowage.scheduler..")
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage("java.util.concurrent..")
+                  .or(belongToAnyOf(System.class, Thread.class, Instant.class)));
 
   @ArchTest
   static final ArchRule NAMES_SAY_WHAT_A_CLASS_IS =

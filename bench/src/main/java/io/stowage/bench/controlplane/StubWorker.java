@@ -123,6 +123,11 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   }
 
   @Override
+  public CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks) {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
   public CompletableFuture<Void> retire(long attempt, List<Integer> tasks) {
     return CompletableFuture.allOf();
   }

@@ -1,6 +1,9 @@
 package io.stowage.coordinator.dispatch;
 
+import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
@@ -22,6 +25,7 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,10 +34,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Tracks where one attempt's data is: the replicas of its pinned files, the outputs of its finished
@@ -58,7 +62,15 @@ public final class AttemptDataTracker implements DataLocations {
   private final Set<FileReplica> damaged = new LinkedHashSet<>();
   private final Set<WorkerId> usable = new HashSet<>();
   private final BrokenLinks links = new BrokenLinks(this::usableWorkers);
+  private final Set<WorkerId> lagging = new HashSet<>();
+
+  /** The tasks of which each worker has, or once had, an output or a copy. */
+  private final SetMultimap<WorkerId, TaskExecution> outputsOn = LinkedHashMultimap.create();
+
+  private final SequencedSet<TaskExecution> changedOutputs = new LinkedHashSet<>();
+  private final SequencedSet<WorkerId> changedWorkers = new LinkedHashSet<>();
   private ClusterTopology topology;
+  private List<WorkerId> up = List.of();
   private InheritedTasks inherited = InheritedTasks.none();
 
   /** One worker's copy of a file. */
@@ -98,6 +110,7 @@ public final class AttemptDataTracker implements DataLocations {
     this.topologies = topologies;
     this.topology = topologies.get();
     findUsable();
+    changedWorkers.clear();
   }
 
   @Override
@@ -175,8 +188,52 @@ public final class AttemptDataTracker implements DataLocations {
     refresh();
   }
 
-  Stream<TaskExecution> allTasks() {
-    return stages.values().stream().flatMap(stage -> stage.runs().stream());
+  /** Only workers that have outputs are followed for this. */
+  boolean isLagging(WorkerId worker) {
+    return lagging.contains(worker);
+  }
+
+  /** The workers that are up and not draining. */
+  List<WorkerId> up() {
+    return up;
+  }
+
+  /** Notes that a worker has made an output of this task, or a copy. */
+  void noteOutput(TaskExecution run, WorkerId worker) {
+    outputsOn.put(worker, run);
+    noteChange(run);
+  }
+
+  void noteChange(TaskExecution run) {
+    changedOutputs.add(run);
+  }
+
+  /** Takes the tasks whose outputs may have become readable or unreadable since the last call. */
+  List<TaskExecution> takeChangedOutputs() {
+    return drain(changedOutputs);
+  }
+
+  /** Takes the workers whose standing has changed since the last call. */
+  List<WorkerId> takeChangedWorkers() {
+    return drain(changedWorkers);
+  }
+
+  boolean hasChangedWorkers() {
+    return !changedWorkers.isEmpty();
+  }
+
+  /** Clearing a set would take time for all that it has ever held. */
+  private static <T> List<T> drain(SequencedSet<T> set) {
+    List<T> all = new ArrayList<>(set.size());
+    while (!set.isEmpty()) {
+      all.add(set.removeFirst());
+    }
+    return all;
+  }
+
+  private void noteChange(WorkerId worker) {
+    changedWorkers.add(worker);
+    changedOutputs.addAll(outputsOn.get(worker));
   }
 
   @Override
@@ -230,14 +287,18 @@ public final class AttemptDataTracker implements DataLocations {
 
   /** The output counts as lost, though its worker is not. */
   void markDropped(WorkerId holder, int task) {
-    for (StageExecution stage : stages.values()) {
-      List<TaskExecution> held =
-          stage.runs().stream()
-              .filter(run -> run.isReported() && run.output().worker().equals(holder))
-              .toList();
-      // A reader asks for all of a stage's outputs at once, and they are dropped one after another.
-      if (held.stream().anyMatch(run -> run.output().task() == task)) {
-        held.forEach(run -> run.loseOutputsOn(holder, this));
+    List<TaskExecution> held =
+        outputsOn.get(holder).stream().filter(run -> run.output().worker().equals(holder)).toList();
+    // A reader asks for all of a stage's outputs at once, and they are dropped one after another.
+    for (TaskExecution dropped : held) {
+      if (dropped.output().task() == task) {
+        for (TaskExecution run : held) {
+          if (run.stage().equals(dropped.stage())) {
+            run.loseOutputsOn(holder, this);
+            noteChange(run);
+          }
+        }
+        return;
       }
     }
   }
@@ -274,6 +335,7 @@ public final class AttemptDataTracker implements DataLocations {
 
   void forgetStages() {
     stages.clear();
+    outputsOn.clear();
   }
 
   void add(StageExecution stage) {
@@ -285,7 +347,6 @@ public final class AttemptDataTracker implements DataLocations {
    * its task outputs, and one that has restarted is used again.
    */
   void refresh() {
-    long before = workers.epoch();
     ClusterTopology latest = topologies.get();
     if (latest.version() != topology.version()) {
       for (RegisteredWorker was : topology.workers().values()) {
@@ -307,11 +368,17 @@ public final class AttemptDataTracker implements DataLocations {
       if (standing == Standing.SILENT && !isSilent(worker)) {
         links.forgetFailuresToReach(worker);
       }
-      workers.set(worker, standing);
+      if (standing != workers.standingOf(worker)) {
+        workers.set(worker, standing);
+        noteChange(worker);
+      }
     }
-    if (workers.epoch() != before) {
-      allTasks().forEach(run -> run.chooseOutput(this));
+    for (WorkerId worker : outputsOn.keySet()) {
+      if (health.isLagging(worker) ? lagging.add(worker) : lagging.remove(worker)) {
+        changedOutputs.addAll(outputsOn.get(worker));
+      }
     }
+    changedOutputs.forEach(run -> run.chooseOutput(this));
   }
 
   private Standing standingByHealth(WorkerId worker) {
@@ -333,6 +400,8 @@ public final class AttemptDataTracker implements DataLocations {
   }
 
   private void findUsable() {
+    Set<WorkerId> before = Set.copyOf(usable);
+    up = topology.up().stream().map(RegisteredWorker::id).toList();
     usable.clear();
     topology.workers().values().stream()
         .filter(RegisteredWorker::serves)
@@ -343,6 +412,7 @@ public final class AttemptDataTracker implements DataLocations {
       readmitNeededWorkers();
       usable.removeAll(avoided);
     }
+    Sets.symmetricDifference(before, usable).stream().sorted().forEach(this::noteChange);
   }
 
   /** Stops avoiding the workers without which an input could not be read or an output copied. */
@@ -386,7 +456,8 @@ public final class AttemptDataTracker implements DataLocations {
     workers.lose(worker, incarnationOf(worker));
     links.forgetFailuresToReach(worker);
     findUsable();
-    allTasks().forEach(run -> run.loseOutputsOn(worker, this));
+    noteChange(worker);
+    outputsOn.get(worker).forEach(run -> run.loseOutputsOn(worker, this));
   }
 
   void markDamaged(FileId file, WorkerId worker) {

@@ -6,6 +6,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +23,7 @@ final class HolderProbes {
   private final AttemptDataTracker data;
   private final Map<WorkerId, CompletableFuture<Boolean>> latest = new HashMap<>();
   private final Map<WorkerTaskBatch, Map<WorkerId, CompletableFuture<Boolean>>> ofBatch =
-      new HashMap<>();
+      new LinkedHashMap<>();
 
   HolderProbes(AttemptExecution execution, AttemptDataTracker data) {
     this.execution = execution;
@@ -63,8 +64,9 @@ final class HolderProbes {
     return probe;
   }
 
-  boolean isHolding(WorkerTaskBatch batch) {
-    return ofBatch.containsKey(batch);
+  /** The batches that wait for some holder. */
+  List<WorkerTaskBatch> held() {
+    return List.copyOf(ofBatch.keySet());
   }
 
   void forget(WorkerTaskBatch batch) {

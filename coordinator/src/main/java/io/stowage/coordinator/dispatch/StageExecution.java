@@ -4,6 +4,7 @@ import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.model.expr.Column;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
@@ -12,12 +13,15 @@ import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataSize;
+import io.stowage.scheduler.StageNode;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +30,7 @@ import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One stage of an attempt: its task assignments, and the state of each. */
 public final class StageExecution {
@@ -34,6 +39,13 @@ public final class StageExecution {
   private final Optional<Stage.Sampling> sampling;
   private final List<TaskAssignment> assignments;
   private final List<TaskExecution> runs;
+  private final StageNode<TaskExecution> node;
+  private final boolean usesNetwork;
+  private final boolean sharesWork;
+  private long outputsVersion;
+  private int reportedTasks;
+  private DataSize reportedOutput = DataSize.ZERO;
+  private TaskCounters reportedCounters = TaskCounters.ZERO;
   private PhysicalPlan planAsSent;
   private List<TaskOutput> taskOutputs = List.of();
   private boolean retried;
@@ -55,6 +67,26 @@ public final class StageExecution {
         IntStream.range(0, assignments.size())
             .mapToObj(index -> new TaskExecution(this, index, assignments.get(index)))
             .toList();
+    // Tasks share a few schemes, each of which is costly to hash.
+    Map<Optional<Scheme>, Integer> parts = new HashMap<>();
+    IdentityHashMap<@Nullable Scheme, Integer> known = new IdentityHashMap<>();
+    this.node =
+        new StageNode<>(
+            runs,
+            run ->
+                known.computeIfAbsent(
+                    run.assignment().cuts().orElse(null),
+                    _ -> parts.computeIfAbsent(run.assignment().cuts(), _ -> parts.size())));
+    this.usesNetwork =
+        plan.nodes()
+            .map(PhysicalPlan::operator)
+            .anyMatch(it -> it instanceof Exchange || it.writesFiles());
+    this.sharesWork =
+        plan.nodes()
+            .anyMatch(
+                it ->
+                    it.operator() instanceof Exchange(ExchangeKind.Broadcast _)
+                        || it.distribution() instanceof Distribution.Replicated);
   }
 
   public int id() {
@@ -86,8 +118,9 @@ public final class StageExecution {
     return taskOutputs;
   }
 
+  /** What the tasks that have reported so far have made. */
   public DataSize output() {
-    return reports().stream().map(TaskReport::output).reduce(DataSize.ZERO, DataSize::plus);
+    return reportedOutput;
   }
 
   /** Whether any task ran elsewhere than planned, or more than once. */
@@ -100,7 +133,7 @@ public final class StageExecution {
     budget = grants;
   }
 
-  /** Says that its outputs are to meet other rows where they lie, so no thief may take a task. */
+  /** Says that its outputs are to meet other rows where they lie, so only a fault moves a task. */
   public void markJoinedInPlace() {
     isJoinedInPlace = true;
   }
@@ -115,7 +148,32 @@ public final class StageExecution {
 
   /** Whether every task has reported once. */
   boolean isFinished() {
-    return runs.stream().allMatch(TaskExecution::isReported);
+    return reportedTasks == runs.size();
+  }
+
+  void taskReported(TaskReport first) {
+    reportedTasks++;
+    reportedOutput = reportedOutput.plus(first.output());
+    reportedCounters = reportedCounters.plus(first.counters());
+  }
+
+  int reportedTasks() {
+    return reportedTasks;
+  }
+
+  TaskCounters reportedCounters() {
+    return reportedCounters;
+  }
+
+  StageNode<TaskExecution> node() {
+    return node;
+  }
+
+  /**
+   * Whether the tasks of one message share a broadcast, or the hash table of a replicated input.
+   */
+  boolean sharesWork() {
+    return sharesWork;
   }
 
   /** Whether each task is to copy an output to just the worker that it prefers. */
@@ -125,9 +183,7 @@ public final class StageExecution {
 
   /** Whether its tasks download rows or send copies of files. */
   boolean usesNetwork() {
-    return plan.nodes()
-        .map(PhysicalPlan::operator)
-        .anyMatch(it -> it instanceof Exchange || it.writesFiles());
+    return usesNetwork;
   }
 
   /** The plan, in which exchanges that have relays read those. */
@@ -186,7 +242,7 @@ public final class StageExecution {
   }
 
   /** A stage whose tasks each fetch one of this stage's outputs, and keep it as their own. */
-  StageExecution forwarding(List<TaskRouter.Forward> forwards, int forwardingId) {
+  StageExecution forwarding(List<OutputForwarding.Forward> forwards, int forwardingId) {
     List<Column> own = plan.columns();
     List<Column> columns =
         IntStream.range(0, own.size())
@@ -254,5 +310,11 @@ public final class StageExecution {
 
   void taskOutputsChanged() {
     taskOutputs = List.of();
+    outputsVersion++;
+  }
+
+  /** Changes whenever {@link #taskOutputs} does. */
+  long outputsVersion() {
+    return outputsVersion;
   }
 }

@@ -1,55 +1,36 @@
 package io.stowage.coordinator.dispatch;
 
-import io.stowage.coordinator.dispatch.AttemptWorkers.Standing;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.JobFootprint;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
-import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.stage.Stage;
-import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
-import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
-import io.stowage.protocol.engine.ClusterLoad;
-import io.stowage.protocol.engine.TaskFault;
-import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.scheduler.Scheduler;
+import io.stowage.scheduler.TaskNode.Goal;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Runs the stages of one attempt on the workers. A task that fails because of its worker is run
- * again on another worker that holds its data. A task output that is lost is never waited for: it
- * is recomputed when a later task needs it, and so are its own lost inputs, recursively. A broken
- * link loses nothing: {@link TaskRouter} has outputs forwarded round it.
- *
- * <p>Nor does a silent worker. What the attempt needs of it is hedged: it is computed elsewhere
- * too, and whichever can be had first is used.
+ * Runs the stages of one attempt on the workers, as its {@link Scheduler} decides. A task that
+ * fails because of its worker is run again on another worker that holds its data. A task output
+ * that is lost is never waited for: it is recomputed when a later task needs it, and so are its own
+ * lost inputs, recursively. A broken link loses nothing: {@link OutputForwarding} goes round it.
  */
 public final class TaskDispatcher {
   /**
@@ -60,8 +41,8 @@ public final class TaskDispatcher {
   /** A finished stage waits this long for the others, so that one new plan can follow them all. */
   private static final Duration WAVE_PATIENCE = Duration.ofSeconds(2);
 
-  /** The cluster declares a silent worker dead long before this, unless others still hear it. */
-  private static final Duration LONGEST_SILENCE = Duration.ofMinutes(2);
+  /** How often the workers' health is read, and progress is shown. */
+  private static final Duration TICK = Duration.ofMillis(250);
 
   private final long attempt;
   private final AttemptExecution execution;
@@ -69,22 +50,7 @@ public final class TaskDispatcher {
   private final ExchangeRequestBudget requests;
   private final DispatchClock clock;
   private final DispatchListener listener;
-  private final TaskMessageBuilder messages;
-  private final TaskRouter router;
-  private final LostInputFinder inputs;
-  private final TaskFaultHandler faults;
-  private final StragglerDetector stragglers;
-  private final TaskStealer stealer;
-  private final HolderProbes probes;
-  private final HedgeBudget hedges = new HedgeBudget();
-  private final Map<WorkerId, Long> silentSince = new HashMap<>();
-  private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
-
-  /** For each task that forwards an output, the task that made the output. */
-  private final Map<TaskExecution, TaskExecution> originals = new HashMap<>();
-
-  /** Holds a few entries at most for each running call. */
-  private final BlockingQueue<DispatchEvent> ended = new LinkedBlockingQueue<>();
+  private final SchedulerDriver driver;
 
   /** The stages that have been started, and not yet been returned as finished. */
   private final List<StageExecution> wave = new ArrayList<>();
@@ -92,8 +58,6 @@ public final class TaskDispatcher {
   private final Map<ExchangeRequestBudget.Claim, List<StageExecution>> claims = new HashMap<>();
   private int nextRelayId = FIRST_RELAY_ID;
   private TaskCounters relayed = TaskCounters.ZERO;
-  private final Set<WorkerId> usedWorkers = new HashSet<>();
-  private long repeatedBytes;
   private int retriesOfDiscardedStages;
   private final JobFootprint footprint;
 
@@ -113,13 +77,15 @@ public final class TaskDispatcher {
     this.requests = requests;
     this.clock = clock;
     this.listener = listener;
-    this.messages = new TaskMessageBuilder(attempt, data, firstTask);
-    this.stealer = new TaskStealer(execution, data);
-    this.probes = new HolderProbes(execution, data);
-    this.inputs = new LostInputFinder(data);
-    this.faults = new TaskFaultHandler(attempt, execution, data, listener, originals);
-    this.router = new TaskRouter(data);
-    this.stragglers = new StragglerDetector(attempt);
+    this.driver =
+        new SchedulerDriver(
+            attempt,
+            execution,
+            data,
+            clock,
+            listener,
+            new TaskMessageBuilder(attempt, data, firstTask, this::taskPlacement),
+            () -> nextRelayId++);
     data.follow(execution.clusterLoad());
     data.avoid(execution.clusterLoad().recentlyUnreachable(data::incarnationOf));
   }
@@ -129,7 +95,7 @@ public final class TaskDispatcher {
       throws InterruptedException {
     start(stages, limits);
     try {
-      complete(List.of(), _ -> true, () -> stages.stream().allMatch(StageExecution::isFinished));
+      runUntil(() -> stages.stream().allMatch(StageExecution::isFinished));
     } finally {
       forget(stages);
     }
@@ -146,9 +112,7 @@ public final class TaskDispatcher {
     List<StageExecution> relays =
         stages.stream().flatMap(stage -> relaysFor(stage, each, claim).stream()).toList();
     relays.forEach(data::add);
-    complete(
-        relays.stream().flatMap(stage -> stage.runs().stream()).toList(),
-        TaskExecution::isReported);
+    complete(relays.stream().flatMap(stage -> stage.runs().stream()).toList(), Goal.ENDED_ONCE);
     relayed =
         relays.stream()
             .flatMap(stage -> stage.reports().stream())
@@ -156,15 +120,14 @@ public final class TaskDispatcher {
             .reduce(relayed, TaskCounters::plus);
     stages.forEach(data::add);
     wave.addAll(stages);
+    stages.forEach(stage -> driver.want(stage.runs(), Goal.ENDED_ONCE));
   }
 
   /** Waits until some of the started stages have finished, and returns those. The others run on. */
   public List<StageExecution> awaitStages() throws InterruptedException {
-    complete(List.of(), _ -> true, () -> wave.stream().anyMatch(StageExecution::isFinished));
+    runUntil(() -> wave.stream().anyMatch(StageExecution::isFinished));
     long first = clock.nanos();
-    complete(
-        List.of(),
-        _ -> true,
+    runUntil(
         () ->
             wave.stream().allMatch(StageExecution::isFinished)
                 || clock.nanos() - first >= WAVE_PATIENCE.toNanos());
@@ -179,10 +142,7 @@ public final class TaskDispatcher {
    */
   public StageExecution replaceByEmpty(StageExecution stage) throws InterruptedException {
     forget(List.of(stage));
-    running.stream()
-        .filter(batch -> batch.tasks().stream().anyMatch(run -> run.stage().equals(stage)))
-        .toList()
-        .forEach(this::abandon);
+    driver.abandon(stage);
     var empty = new StageExecution(stage.id(), stage.plan(), stage.sampling(), List.of());
     start(List.of(empty), ExchangeRelayPlan.Limits.NONE);
     return empty;
@@ -191,11 +151,14 @@ public final class TaskDispatcher {
   /** Gives up the stages that have not finished. */
   public void stop() {
     forget(List.copyOf(wave));
-    List.copyOf(running).forEach(this::abandon);
+    driver.abandonAll();
   }
 
   private void forget(List<StageExecution> stages) {
     wave.removeAll(stages);
+    stages.stream()
+        .filter(stage -> !stage.isFinished())
+        .forEach(stage -> driver.want(stage.runs(), Goal.NOTHING));
     for (var claim : List.copyOf(claims.entrySet())) {
       if (Collections.disjoint(claim.getValue(), wave)) {
         claim.getKey().close();
@@ -238,8 +201,7 @@ public final class TaskDispatcher {
   public void recomputeLostOutputs(Collection<Integer> stageId) throws InterruptedException {
     data.refresh();
     complete(
-        stageId.stream().flatMap(id -> data.stage(id).runs().stream()).toList(),
-        run -> run.isAvailable(data));
+        stageId.stream().flatMap(id -> data.stage(id).runs().stream()).toList(), Goal.READABLE);
   }
 
   /**
@@ -252,7 +214,7 @@ public final class TaskDispatcher {
 
     TaskExecution producer = stage.runs().get(from);
     if (producer.isAvailable(data) && producer.output().equals(undelivered)) {
-      faults.giveUp(undelivered.worker());
+      driver.giveUp(undelivered.worker());
     }
     List<TaskExecution> unread = stage.runs().subList(from, stage.runs().size());
     try {
@@ -269,13 +231,14 @@ public final class TaskDispatcher {
   /** A cursor may outlive any number of faults, so the launches of earlier ones do not count. */
   private void recomputeForReader(List<TaskExecution> runs) throws InterruptedException {
     data.stages().forEach(stage -> stage.runs().forEach(TaskExecution::renewLaunches));
-    complete(runs, run -> run.isAvailable(data));
+    complete(runs, Goal.READABLE);
   }
 
   /** Frees a stage's output. If a later stage's output is lost, this one is recomputed too. */
   public void release(StageExecution stage) {
     execution.release(Stream.concat(stage.allOutputs(), stage.forwardedCopies()).toList());
     stage.runs().forEach(TaskExecution::discard);
+    stage.runs().forEach(data::noteChange);
   }
 
   /** Frees the outputs of all stages, and their ids. None may be running. */
@@ -309,7 +272,7 @@ public final class TaskDispatcher {
 
   /** The shuffled bytes of tasks whose work had been done before. */
   public long repeatedBytes() {
-    return repeatedBytes + data.inherited().wastedBytes();
+    return driver.repeatedBytes() + data.inherited().wastedBytes();
   }
 
   /** How many tasks were started more than once, counting each repeat. */
@@ -324,395 +287,54 @@ public final class TaskDispatcher {
 
   /** How many workers were given a task. */
   public int workers() {
-    return usedWorkers.size();
+    return driver.usedWorkers();
   }
 
-  private void complete(List<TaskExecution> targets, Predicate<TaskExecution> isDone)
-      throws InterruptedException {
-    complete(targets, isDone, () -> targets.stream().allMatch(isDone));
-  }
-
-  /** Runs the targets, and the tasks of all started stages, until that is enough. */
-  private void complete(
-      List<TaskExecution> targets, Predicate<TaskExecution> isDone, BooleanSupplier isEnough)
-      throws InterruptedException {
+  /** Runs the targets, beside the tasks of all started stages, until they have all met a goal. */
+  private void complete(List<TaskExecution> targets, Goal goal) throws InterruptedException {
+    Predicate<TaskExecution> isDone =
+        goal == Goal.READABLE ? run -> run.isSettled(data) : TaskExecution::isReported;
+    Deque<TaskExecution> left = new ArrayDeque<>();
+    driver.want(targets, goal);
     try {
-      boolean nothingNewToStart = false;
+      runUntil(
+          () -> {
+            while (!left.isEmpty() && isDone.test(left.getFirst())) {
+              left.removeFirst();
+            }
+            if (left.isEmpty()) {
+              // An output may have been lost again meanwhile.
+              targets.stream().filter(isDone.negate()).forEach(left::add);
+            }
+            return left.isEmpty();
+          });
+    } finally {
+      driver.want(targets, Goal.NOTHING);
+    }
+  }
+
+  private void runUntil(BooleanSupplier isEnough) throws InterruptedException {
+    try {
       long checkedAt = clock.nanos();
-      followWorkers();
+      driver.followWorkers();
+      driver.carryOutDecisions();
       while (!isEnough.getAsBoolean()) {
-        long epoch = data.workers().epoch();
-        if (!nothingNewToStart || running.isEmpty()) {
-          List<TaskExecution> wanted =
-              Stream.concat(
-                      targets.stream().filter(isDone.negate()),
-                      wave.stream()
-                          .flatMap(stage -> stage.runs().stream())
-                          .filter(run -> !run.isReported()))
-                  .toList();
-          if (!launchNeeded(inputs.startable(wanted, run -> run.isIdle(data)))) {
-            nothingNewToStart = false;
-            continue;
-          }
-        }
-        for (TaskStealer.Theft theft : stealer.start(running, usedWorkers, clock.nanos())) {
-          var _ = theft.answer().thenRun(() -> ended.add(theft));
-        }
-        Optional<DispatchEvent> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
-        stragglers.sample(running, execution.clusterLoad(), clock.nanos());
-        nothingNewToStart = call.isPresent() && receive(call.get());
-        // Routing all waiting tasks anew after each of hundreds of failures would take minutes.
-        while (!nothingNewToStart && !ended.isEmpty()) {
-          var _ = receive(ended.remove());
-        }
-        boolean isDue = clock.nanos() - checkedAt >= StragglerDetector.SAMPLE_INTERVAL.toNanos();
-        if (isDue || !nothingNewToStart) {
-          followWorkers();
-        }
-        if (call.isEmpty()) {
-          hedgeStragglers();
-        }
-        nothingNewToStart &= data.workers().epoch() == epoch;
-        if (isDue) {
+        driver.awaitEvents(TICK);
+        if (clock.nanos() - checkedAt >= TICK.toNanos()) {
           checkedAt = clock.nanos();
-          listener.tasksAdvanced(TaskProgress.of(attempt, wave, running, execution.clusterLoad()));
+          driver.followWorkers();
+          listener.tasksAdvanced(
+              TaskProgress.of(attempt, wave, driver.running(), execution.clusterLoad()));
         }
+        driver.carryOutDecisions();
       }
-      faults.reportPoorCallers();
+      driver.reportPoorCallers();
     } catch (InterruptedException | RuntimeException | Error e) {
       stop();
       throw e;
     }
-    boolean isOver = wave.stream().allMatch(StageExecution::isFinished);
-    running.stream()
-        .filter(batch -> isOver || isNeedless(batch))
-        .toList()
-        .forEach(this::stopNeedless);
-  }
-
-  /**
-   * Starts tasks that the attempt cannot do without. Returns false if it is to be called again at
-   * once: because it has adopted outputs, or has given up a worker to whose outputs no route leads.
-   */
-  private boolean launchNeeded(Set<TaskExecution> wanted) {
-    boolean mayHedge = mayHedge();
-    List<TaskExecution> runs =
-        wanted.stream()
-            .filter(run -> !run.wouldBeHedge(data) || (mayHedge && run.isWorthHedging()))
-            .toList();
-    Map<TaskExecution, TaskRouter.Route> routes = routesOf(runs);
-    for (TaskExecution run : runs) {
-      if (!routes.containsKey(run) && !mayWaitForSilentWorker(run)) {
-        Optional<WorkerId> holder = router.blockingHolder(run).filter(_ -> run.hasLaunchesLeft());
-        if (holder.isEmpty()) {
-          throw faults.noWorkerFor(run);
-        }
-        faults.giveUp(holder.get());
-        return false;
-      }
-    }
-    launch(routes);
-    return routes.entrySet().stream()
-        .allMatch(route -> route.getKey().runners() > 0 || !route.getValue().forwards().isEmpty());
-  }
-
-  private boolean mayHedge() {
-    return hedges.allowsMore(
-        data.workers().allIn(Standing.SILENT).size(), data.topology().workers().size());
-  }
-
-  private boolean mayWaitForSilentWorker(TaskExecution run) {
-    return run.wouldBeHedge(data) || (run.hasLaunchesLeft() && router.mayRunOnSilentWorker(run));
-  }
-
-  /** Leaves out the tasks that no worker can take. */
-  private Map<TaskExecution, TaskRouter.Route> routesOf(Collection<TaskExecution> runs) {
-    return routesOf(runs, router::route);
-  }
-
-  /** The chooser is told how many of the attempt's tasks each worker has, these included. */
-  private Map<TaskExecution, TaskRouter.Route> routesOf(
-      Collection<TaskExecution> runs,
-      BiFunction<TaskExecution, ToLongFunction<WorkerId>, Optional<TaskRouter.Route>> chooser) {
-    Map<WorkerId, Long> load = new HashMap<>();
-    running.forEach(
-        batch -> load.merge(batch.worker(), (long) batch.tasksById().size(), Long::sum));
-    Map<TaskExecution, TaskRouter.Route> routes = new LinkedHashMap<>();
-    for (TaskExecution run : runs) {
-      if (run.hasLaunchesLeft()) {
-        chooser
-            .apply(run, worker -> load.getOrDefault(worker, 0L))
-            .ifPresent(
-                route -> {
-                  load.merge(route.worker(), 1L, Long::sum);
-                  routes.put(run, route);
-                });
-      }
-    }
-    return routes;
-  }
-
-  /** Starts the tasks that can read their inputs, and forwards what the others need. */
-  private void launch(Map<TaskExecution, TaskRouter.Route> routes) {
-    Map<TaskExecution, WorkerId> ready = new LinkedHashMap<>();
-    Map<StageExecution, List<TaskRouter.Forward>> forwards = new LinkedHashMap<>();
-    Set<TaskExecution> underWay =
-        running.stream()
-            .filter(batch -> data.answers(batch.worker()))
-            .flatMap(batch -> batch.tasks().stream())
-            .flatMap(run -> Stream.ofNullable(originals.get(run)))
-            .collect(Collectors.toCollection(HashSet::new));
-    routes.forEach(
-        (run, route) -> {
-          if (route.forwards().isEmpty()) {
-            ready.put(run, route.worker());
-          }
-          for (TaskRouter.Forward forward : route.forwards()) {
-            run.awaitOn(route.worker());
-            if (underWay.add(forward.output())) {
-              forwards
-                  .computeIfAbsent(forward.output().stage(), _ -> new ArrayList<>())
-                  .add(forward);
-            }
-          }
-        });
-    forwards.forEach(
-        (stage, own) -> {
-          for (TaskExecution forwarder : stage.forwarding(own, nextRelayId++).runs()) {
-            originals.put(forwarder, own.get(forwarder.index()).output());
-            ready.put(forwarder, own.get(forwarder.index()).target());
-          }
-        });
-    send(ready);
-  }
-
-  /** Sends one message for each stage, scheme and worker. */
-  private void send(Map<TaskExecution, WorkerId> workers) {
-    record Part(StageExecution stage, Optional<Scheme> cuts) {}
-    TaskPlacement taskPlacement = taskPlacement();
-    groups(workers.keySet(), run -> new Part(run.stage(), run.assignment().cuts()))
-        .forEach(
-            (part, runs) -> {
-              Map<Integer, Integer> exchanges = TaskMessageBuilder.exchanges(runs);
-              Stage common =
-                  messages.stage(part.stage(), part.cuts(), exchanges, data::taskOutputs);
-              groups(runs, run -> Objects.requireNonNull(workers.get(run)))
-                  .forEach(
-                      (worker, own) -> {
-                        Stage stage =
-                            data.links().countFrom(worker) == 0
-                                ? common
-                                : messages.stage(
-                                    part.stage(), part.cuts(), exchanges, data.outputsFor(worker));
-                        send(stage, worker, own, taskPlacement);
-                      });
-            });
-  }
-
-  private static <K> Map<K, List<TaskExecution>> groups(
-      Collection<TaskExecution> runs, Function<TaskExecution, K> key) {
-    return runs.stream()
-        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()));
-  }
-
-  private void send(
-      Stage stage, WorkerId worker, List<TaskExecution> runs, TaskPlacement taskPlacement) {
-    Function<Task, Optional<InheritedTasks.Entry>> former = data.inherited().of(stage);
-    List<Task> tasks = new ArrayList<>();
-    SequencedMap<Integer, TaskExecution> byId = new LinkedHashMap<>();
-    int hedged = 0;
-    for (TaskExecution run : runs) {
-      Task task = messages.task(run, worker, taskPlacement);
-      if (run.launches() == 0 && !run.stage().onlyForwards()) {
-        former.apply(task).ifPresent(run::inherit);
-        if (run.isReported()) {
-          usedWorkers.add(run.output().worker());
-          continue;
-        }
-      }
-      hedged += run.wouldBeHedge(data) ? 1 : 0;
-      run.started(worker);
-      tasks.add(task);
-      byId.put(task.id(), run);
-    }
-    if (tasks.isEmpty()) {
-      return;
-    }
-    var outcomes = execution.run(stage, tasks);
-    var batch =
-        new WorkerTaskBatch(worker, byId, clock.nanos(), data.workers().epoch(), hedged, outcomes);
-    running.add(batch);
-    usedWorkers.add(worker);
-    var _ = batch.outcomes().whenComplete((_, _) -> ended.add(batch));
-  }
-
-  /** Records a worker's answer. Returns true if it makes no further task ready to start. */
-  private boolean receive(DispatchEvent event) {
-    return switch (event) {
-      case WorkerTaskBatch batch -> receiveOutcomes(batch);
-      case TaskStealer.Theft theft -> {
-        repeatedBytes += stealer.finish(theft, running.contains(theft.batch()));
-        yield theft.answer().join().tasks().isEmpty();
-      }
-    };
-  }
-
-  private boolean receiveOutcomes(WorkerTaskBatch batch) {
-    if (!running.contains(batch)) {
-      return true;
-    }
-    if (!batch.hasSucceeded()) {
-      data.refresh();
-      Optional<List<WorkerId>> gone = probes.endedHolders(batch, () -> ended.add(batch));
-      if (gone.isEmpty()) {
-        return true;
-      }
-      gone.get().forEach(faults::giveUp);
-    }
-    running.remove(batch);
-    stragglers.ended(batch, clock.nanos());
-    hedges.charge(batch, clock.nanos());
-    boolean nothingNewToStart = true;
-    for (var answer : batch.outcomesByTask().entrySet()) {
-      TaskExecution run = answer.getKey();
-      run.ended(batch.worker());
-      nothingNewToStart &=
-          !run.isReported()
-              && !originals.containsKey(run)
-              && answer.getValue() instanceof TaskOutcome.Done;
-      switch (answer.getValue()) {
-        case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
-        case TaskOutcome.Failed(TaskFault fault) -> faults.handleFault(fault, run, batch);
-      }
-      if (data.workers().wasLostSince(batch.worker(), batch.epoch())) {
-        originals.getOrDefault(run, run).loseOutputsOn(batch.worker(), data);
-      }
-    }
-    return nothingNewToStart;
-  }
-
-  private void accept(TaskExecution run, TaskReport report, WorkerId worker) {
-    TaskExecution original = originals.get(run);
-    if (run.isReported() || run.launches() > 1 || original != null) {
-      int repeats = run.takeLostRuns() + (run.isReported() || original != null ? 1 : 0);
-      repeatedBytes += Math.max(1, repeats) * report.counters().shuffledBytes();
-    }
-    if (original != null) {
-      original.addCopy(report, worker);
-    } else {
-      run.accept(report, worker, data);
-    }
-  }
-
-  private void abandon(WorkerTaskBatch batch) {
-    running.remove(batch);
-    hedges.charge(batch, clock.nanos());
-    probes.forget(batch);
-    batch.outcomes().cancel(true);
-    for (TaskExecution run : batch.tasks()) {
-      run.ended(batch.worker());
-      if (run.isSettled(data)) {
-        run.renewLaunches();
-      } else {
-        faults.lostWithWorker(run, batch.worker());
-      }
-    }
-  }
-
-  /** The outputs of a batch that has just ended are kept, since a later fault may need them. */
-  private void stopNeedless(WorkerTaskBatch batch) {
-    if (batch.hasSucceeded()) {
-      var _ = receiveOutcomes(batch);
-    } else {
-      abandon(batch);
-    }
-  }
-
-  private boolean isNeedless(WorkerTaskBatch batch) {
-    return batch.tasksById().values().stream().allMatch(run -> run.isSettled(data));
-  }
-
-  /**
-   * Reads the workers' health, and stops the batches that are lost or that have lost their race.
-   */
-  private void followWorkers() {
-    data.refresh();
-    List<WorkerId> silent = data.workers().allIn(Standing.SILENT);
-    silentSince.keySet().retainAll(silent);
-    for (WorkerId worker : silent) {
-      long since = silentSince.computeIfAbsent(worker, this::noteSilence);
-      if (clock.nanos() - since > LONGEST_SILENCE.toNanos()) {
-        faults.giveUp(worker);
-      }
-    }
-    for (WorkerTaskBatch batch : List.copyOf(running)) {
-      if (probes.isHolding(batch)) {
-        ended.add(batch);
-      }
-      if (batch.outcomes().isDone()) {
-        continue;
-      }
-      if (data.workers().wasLostSince(batch.worker(), batch.epoch())
-          || !data.isUsable(batch.worker())) {
-        listener.tasksRepeated("%s is down, or has restarted".formatted(batch.worker()));
-        abandon(batch);
-      } else if (isNeedless(batch)) {
-        abandon(batch);
-      }
-    }
-  }
-
-  private long noteSilence(WorkerId worker) {
-    if (usedWorkers.contains(worker)) {
-      listener.tasksRepeated("%s is silent".formatted(worker));
-    }
-    return clock.nanos();
-  }
-
-  /** Called while no batch finishes. Starts the tasks of slow and hung batches elsewhere too. */
-  private void hedgeStragglers() {
-    for (WorkerTaskBatch batch : List.copyOf(running)) {
-      if (stragglers.isHung(batch) && originals.containsKey(batch.tasks().getFirst())) {
-        batch.tasks().forEach(run -> faults.refuseCopy(run, batch.worker()));
-        abandon(batch);
-      }
-    }
-    if (mayHedge()) {
-      stragglers.findStragglers(running).forEach(this::speculate);
-    }
-    List<WorkerTaskBatch> hung = running.stream().filter(stragglers::isHung).toList();
-    for (WorkerTaskBatch batch : hung) {
-      listener.tasksRepeated("%s makes no progress".formatted(batch.worker()));
-      faults.reportUnreachable(batch.worker());
-    }
-    List<TaskExecution> stuck = hung.stream().flatMap(batch -> batch.tasks().stream()).toList();
-    launch(
-        routesOf(
-            inputs.startable(
-                stuck.stream().filter(run -> !run.isAvailable(data)).distinct().toList(),
-                run -> run.runners() == Collections.frequency(stuck, run))));
-    hung.forEach(faults::requireNoInputOfItsOwn);
-  }
-
-  /** Mere slowness is not worth moving rows that the plan reads in place, nor a busy core. */
-  private void speculate(WorkerTaskBatch slow) {
-    List<TaskExecution> alone =
-        slow.tasks().stream()
-            .filter(
-                run -> run.runners() == 1 && !originals.containsKey(run) && !run.isAvailable(data))
-            .toList();
-    ClusterLoad load = execution.clusterLoad();
-    Map<TaskExecution, TaskRouter.Route> routes =
-        routesOf(
-            inputs.withAllInputs(alone),
-            (run, given) ->
-                router.directRoute(
-                    run,
-                    worker -> given.applyAsLong(worker) + Math.round(load.tasksPerCore(worker)),
-                    worker -> stragglers.mayBeOvertakenBy(slow, worker, load)));
-    if (!routes.isEmpty()) {
-      listener.tasksRepeated("%s is much slower than the other workers".formatted(slow.worker()));
-      launch(routes);
+    if (wave.stream().allMatch(StageExecution::isFinished)) {
+      driver.stopAll();
     }
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.WorkerId;
+import io.stowage.scheduler.TaskNode;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -123,9 +124,28 @@ final class TaskExecution {
     return running.size();
   }
 
-  /** Whether no worker that answers is running it. */
-  boolean isIdle(AttemptDataTracker data) {
-    return running.isEmpty() || running.stream().allMatch(data::isSilent);
+  Optional<WorkerId> anyRunner() {
+    return running.stream().min(Comparator.naturalOrder());
+  }
+
+  TaskNode<TaskExecution> node() {
+    return stage.node().tasks().get(index);
+  }
+
+  TaskNode.Output outputState(AttemptDataTracker data) {
+    if (!isReported()) {
+      return TaskNode.Output.NONE;
+    }
+    if (!isSettled(data)) {
+      return isOnSilentWorker(data) ? TaskNode.Output.SILENT : TaskNode.Output.LOST;
+    }
+    return isOnLaggingWorker(data) ? TaskNode.Output.LAGGING : TaskNode.Output.READABLE;
+  }
+
+  private boolean isOnLaggingWorker(AttemptDataTracker data) {
+    return data.isLagging(output().worker())
+        && output().measure().rows() > 0
+        && report().files().isEmpty();
   }
 
   /** Whether a further run would repeat work that may yet be had from another. */
@@ -194,7 +214,7 @@ final class TaskExecution {
     copies.add(new TaskOutput(forwarder.task(), worker, output().interval(), output().measure()));
   }
 
-  /** The worker for which its inputs are being forwarded. */
+  /** The worker that has some of its inputs, or for which they are being forwarded. */
   Optional<WorkerId> awaitedOn() {
     return Optional.ofNullable(awaitedOn);
   }
@@ -216,7 +236,6 @@ final class TaskExecution {
   }
 
   void loseOutputsOn(WorkerId worker, AttemptDataTracker data) {
-
     copies.removeIf(copy -> copy.worker().equals(worker));
     spares.removeIf(spare -> spare.worker().equals(worker));
     if (output != null && output.worker().equals(worker)) {
@@ -231,6 +250,16 @@ final class TaskExecution {
       spares.stream()
           .filter(spare -> released || data.answers(spare.worker()))
           .max(Comparator.comparing(spare -> data.answers(spare.worker())))
+          .ifPresent(this::use);
+    }
+  }
+
+  /** Puts a spare in the place of an output that lies on a lagging worker. */
+  void leaveLaggingWorker(AttemptDataTracker data) {
+    if (isAvailable(data) && isOnLaggingWorker(data)) {
+      spares.stream()
+          .filter(spare -> data.answers(spare.worker()) && !data.isLagging(spare.worker()))
+          .findFirst()
           .ifPresent(this::use);
     }
   }
@@ -321,6 +350,7 @@ final class TaskExecution {
 
   private void acceptFirst(TaskReport first, WorkerId worker) {
     report = first;
+    stage.taskReported(first);
     use(outputOf(first, worker));
   }
 

@@ -11,8 +11,6 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.TaskFault;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 
 /** Decides what a failed or hung task says about workers, links and files, and tells other jobs. */
 final class TaskFaultHandler {
@@ -20,21 +18,20 @@ final class TaskFaultHandler {
   private final AttemptExecution execution;
   private final AttemptDataTracker data;
   private final DispatchListener listener;
-  private final Map<TaskExecution, TaskExecution> originals;
+  private final OutputForwarding forwarding;
   private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
 
-  /** {@code originals} has, for each task that forwards an output, the task that made it. */
   TaskFaultHandler(
       long attempt,
       AttemptExecution execution,
       AttemptDataTracker data,
       DispatchListener listener,
-      Map<TaskExecution, TaskExecution> originals) {
+      OutputForwarding forwarding) {
     this.attempt = attempt;
     this.execution = execution;
     this.data = data;
     this.listener = listener;
-    this.originals = originals;
+    this.forwarding = forwarding;
   }
 
   /** The error that ends the attempt because no worker is left to take this task. */
@@ -59,18 +56,23 @@ final class TaskFaultHandler {
         }
       }
       case TaskFault.WorkerLost(WorkerId holder)
-          when data.workers().wasAbsentSince(holder, batch.epoch()) ->
-          run.excuseLaunch();
+          when data.workers().wasAbsentSince(holder, batch.epoch()) -> {
+        run.excuseLaunch();
+        run.awaitOn(worker);
+      }
       case TaskFault.WorkerLost(WorkerId holder) -> {
         run.metBrokenLink(worker, holder);
-        data.links().add(worker, holder, originals.containsKey(run));
+        data.links().add(worker, holder, run.stage().onlyForwards());
         listener.tasksRepeated("%s could not fetch rows from %s".formatted(worker, holder));
         if (data.links().isUnreachable(holder)) {
           giveUp(holder);
         }
       }
       case TaskFault.OutputDropped(WorkerId holder, int task) -> data.markDropped(holder, task);
-      case TaskFault.Surrendered _ -> run.surrenderedBy(worker);
+      case TaskFault.Surrendered _ -> {
+        run.surrenderedBy(worker);
+        run.awaitOn(worker);
+      }
       case TaskFault.BadReplica(FileId file, String reason) -> {
         data.markDamaged(file, worker);
         listener.tasksRepeated("%s has a bad copy of a file: %s".formatted(worker, reason));
@@ -97,7 +99,7 @@ final class TaskFaultHandler {
 
   /** If the task forwards an output, that output is not sent to this worker again. */
   void refuseCopy(TaskExecution run, WorkerId worker) {
-    Optional.ofNullable(originals.get(run)).ifPresent(original -> original.copyRefusedBy(worker));
+    forwarding.originalOf(run).ifPresent(original -> original.copyRefusedBy(worker));
   }
 
   /** The worker's outputs are lost, and it is not used until it has registered anew. */

@@ -18,7 +18,6 @@ import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -27,6 +26,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds the stage and task messages that workers are sent, from the current locations of the
@@ -35,20 +36,51 @@ import java.util.function.IntFunction;
 final class TaskMessageBuilder {
   private final long attempt;
   private final AttemptDataTracker data;
+  private final Map<List<Object>, Common> common = new HashMap<>();
+  private final Supplier<TaskPlacement> placements;
+  private @Nullable Placed placed;
   private int nextTask;
 
-  TaskMessageBuilder(long attempt, AttemptDataTracker data, int firstTask) {
+  private record Placed(long topologyVersion, TaskPlacement placement) {}
+
+  private record Common(Map<Integer, Integer> exchanges, List<Long> versions, Stage stage) {}
+
+  TaskMessageBuilder(
+      long attempt, AttemptDataTracker data, int firstTask, Supplier<TaskPlacement> placements) {
+    this.placements = placements;
     this.attempt = attempt;
     this.data = data;
     this.nextTask = firstTask;
   }
 
   /**
-   * The stage message for the tasks that share this scheme and read these exchanges.
-   *
-   * @param outputsOfStage where those tasks find the outputs of each stage
+   * The stage message for a worker's tasks that have the same cuts as this one. Workers get the
+   * same object while its senders stay where they are, so that it is encoded once.
    */
-  Stage stage(
+  Stage stage(TaskExecution task, WorkerId worker) {
+    StageExecution run = task.stage();
+    Optional<Scheme> cuts = task.assignment().cuts();
+    List<Object> key = List.of(run, task.node().part());
+    Common known = common.get(key);
+    Map<Integer, Integer> exchanges = known == null ? exchanges(task) : known.exchanges();
+    List<Long> versions =
+        exchanges.values().stream().map(id -> data.stage(id).outputsVersion()).toList();
+    if (known == null || !known.versions().equals(versions)) {
+      known = new Common(exchanges, versions, stage(run, cuts, exchanges, data::taskOutputs));
+      common.put(key, known);
+    }
+    return data.links().countFrom(worker) == 0
+        ? known.stage()
+        : stage(run, cuts, exchanges, data.outputsFor(worker));
+  }
+
+  void forgetStages() {
+    common.clear();
+    placed = null;
+  }
+
+  /** {@code outputsOfStage} says where the tasks find the outputs of each stage. */
+  private Stage stage(
       StageExecution run,
       Optional<Scheme> cuts,
       Map<Integer, Integer> exchanges,
@@ -83,7 +115,7 @@ final class TaskMessageBuilder {
         new TableScan(data.asStored(scan), wanted), List.of(), node.delivered(), node.estimate());
   }
 
-  Task task(TaskExecution run, WorkerId worker, TaskPlacement taskPlacement) {
+  Task task(TaskExecution run, WorkerId worker) {
     Map<Integer, TaskInput> sources = new HashMap<>();
     run.assignment()
         .inputs()
@@ -98,18 +130,20 @@ final class TaskMessageBuilder {
         switch (run.stage().plan().operator()) {
           case TableWrite _ when external.isPresent() -> List.of();
           case TableWrite write ->
-              taskPlacement.destinations(
-                  write,
-                  run.stage().assignments(),
-                  run.index(),
-                  worker,
-                  data::isUsable,
-                  isRecomputable(write));
+              placement()
+                  .destinations(
+                      write,
+                      run.stage().assignments(),
+                      run.index(),
+                      worker,
+                      data::isUsable,
+                      isRecomputable(write));
           case DeletionVectorWrite _ ->
-              taskPlacement.destinationsBeside(
-                  ((TaskInput.Files) Objects.requireNonNull(sources.get(0))).files(),
-                  worker,
-                  data::isUsable);
+              placement()
+                  .destinationsBeside(
+                      ((TaskInput.Files) Objects.requireNonNull(sources.get(0))).files(),
+                      worker,
+                      data::isUsable);
           case PhysicalOperator _ -> List.of();
         };
     return new Task(
@@ -119,6 +153,14 @@ final class TaskMessageBuilder {
         sources,
         destinations.stream().map(this::withSilentWorkersLast).toList(),
         external);
+  }
+
+  /** A placement remembers lists of all workers, which no single task should pay for. */
+  private TaskPlacement placement() {
+    if (placed == null || placed.topologyVersion() != data.topology().version()) {
+      placed = new Placed(data.topology().version(), placements.get());
+    }
+    return placed.placement();
   }
 
   /** A silent member keeps its place in the copyset, but the task should not wait for its copy. */
@@ -149,8 +191,10 @@ final class TaskMessageBuilder {
                             .noneMatch(file -> file.id().attempt() == attempt));
   }
 
-  /** The id of the materialized output that each exchange of these tasks reads, by node number. */
-  static Map<Integer, Integer> exchanges(Collection<TaskExecution> runs) {
+  /** The id of the materialized output that each exchange of such tasks reads, by node number. */
+  private static Map<Integer, Integer> exchanges(TaskExecution like) {
+    List<TaskExecution> runs =
+        like.stage().runs().stream().filter(it -> it.node().part() == like.node().part()).toList();
     Map<Integer, Integer> exchanges = new TreeMap<>();
     for (TaskExecution run : runs) {
       run.assignment()

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * How far the tasks of some running stages have come. A worker answers for all its tasks of a stage
+ * How far the tasks of some running stages have come. A worker answers for all tasks of a message
  * at once, so until it does, its heartbeats supply its computed tasks and scanned rows.
  */
 public record TaskProgress(int tasks, int done, TaskCounters counters) {
@@ -19,12 +19,8 @@ public record TaskProgress(int tasks, int done, TaskCounters counters) {
       List<StageExecution> stages,
       Collection<WorkerTaskBatch> running,
       ClusterLoad load) {
-    List<TaskExecution> tasks = stages.stream().flatMap(stage -> stage.runs().stream()).toList();
-    List<TaskCounters> reported =
-        tasks.stream()
-            .filter(TaskExecution::isReported)
-            .map(task -> task.report().counters())
-            .toList();
+    int tasks = stages.stream().mapToInt(stage -> stage.runs().size()).sum();
+    int reported = stages.stream().mapToInt(StageExecution::reportedTasks).sum();
     List<WorkerActivity.StageProgress> unreported =
         running.stream()
             .filter(batch -> stages.contains(batch.stage()))
@@ -40,8 +36,10 @@ public record TaskProgress(int tasks, int done, TaskCounters counters) {
     int computed = unreported.stream().mapToInt(WorkerActivity.StageProgress::computedTasks).sum();
     long scanned = unreported.stream().mapToLong(WorkerActivity.StageProgress::scannedRows).sum();
     return new TaskProgress(
-        tasks.size(),
-        Math.min(tasks.size(), reported.size() + computed),
-        reported.stream().reduce(new TaskCounters(scanned, 0, 0, 0, 0, 0, 0), TaskCounters::plus));
+        tasks,
+        Math.min(tasks, reported + computed),
+        stages.stream()
+            .map(StageExecution::reportedCounters)
+            .reduce(new TaskCounters(scanned, 0, 0, 0, 0, 0, 0), TaskCounters::plus));
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.scheduler.Batch;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,63 +14,52 @@ import java.util.concurrent.Future;
 
 /** The tasks of one stage that were sent to one worker in one message. */
 final class WorkerTaskBatch implements DispatchEvent {
-  private final WorkerId worker;
+  private final Batch<TaskExecution> scheduled;
   private final StageExecution stage;
   private final List<Integer> sent;
   private final Map<Integer, TaskExecution> kept;
-  private final long startedAt;
   private final long epoch;
-  private final double hedgedShare;
   private final CompletableFuture<List<TaskOutcome>> outcomes;
 
   /**
    * The keys of {@code tasks} are the ids under which they were sent.
    *
    * @param epoch as in {@link AttemptWorkers}
-   * @param hedges how many of the tasks are hedges
    */
   WorkerTaskBatch(
-      WorkerId worker,
+      Batch<TaskExecution> scheduled,
       SequencedMap<Integer, TaskExecution> tasks,
-      long startedAt,
       long epoch,
-      int hedges,
       CompletableFuture<List<TaskOutcome>> outcomes) {
-    this.worker = worker;
+    this.scheduled = scheduled;
     this.stage = tasks.sequencedValues().getFirst().stage();
     this.sent = List.copyOf(tasks.keySet());
     this.kept = tasks;
-    this.startedAt = startedAt;
     this.epoch = epoch;
-    this.hedgedShare = (double) hedges / tasks.size();
     this.outcomes = outcomes;
   }
 
   WorkerId worker() {
-    return worker;
+    return scheduled.worker();
+  }
+
+  Batch<TaskExecution> scheduled() {
+    return scheduled;
   }
 
   StageExecution stage() {
     return stage;
   }
 
-  long startedAt() {
-    return startedAt;
-  }
-
   long epoch() {
     return epoch;
-  }
-
-  double hedgedShare() {
-    return hedgedShare;
   }
 
   CompletableFuture<List<TaskOutcome>> outcomes() {
     return outcomes;
   }
 
-  /** Those that the worker is not known to have surrendered. The first is never asked for. */
+  /** Those that the worker is not known to have surrendered. */
   List<TaskExecution> tasks() {
     return List.copyOf(kept.values());
   }

@@ -86,6 +86,11 @@ public abstract class ForwardingAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public void stopFetching(WorkerId worker, List<Integer> tasks) {
+    execution.stopFetching(worker, tasks);
+  }
+
+  @Override
   public void retire(List<TaskOutput> outputs) {
     execution.retire(outputs);
   }

@@ -25,6 +25,33 @@ final class DispatchSimulationTest {
     }
   }
 
+  @Test
+  void norAmongWorkersWhoseSpeedsAndQueuesChange() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new SplittableRandom(seed);
+      var fleet =
+          new SimulatedFleet(random.nextInt(5, 13), random.nextLong(SECOND / 5, 2 * SECOND));
+      fleet.surrenders = true;
+      injectFaults(fleet, random, random.nextLong(2 * SECOND, 20 * SECOND), 30);
+      for (int i = 0; i < 30; i++) {
+        SimulatedFleet.Node node = fleet.nodes.get(random.nextInt(fleet.nodes.size()));
+        fleet.after(
+            random.nextLong(60 * SECOND),
+            () -> {
+              node.slowness = random.nextBoolean() ? 1 : random.nextInt(2, 10);
+              node.queue = random.nextExponential();
+            });
+      }
+      if (random.nextBoolean()) {
+        fleet.nodes.getFirst().unreached.add(fleet.nodes.getLast());
+      }
+
+      assertThatCode(() -> fleet.runJob(random.nextInt(1, 5), random.nextInt(1, 80)))
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+    }
+  }
+
   /** At most two workers have a fault at a time. */
   private static void injectFaults(
       SimulatedFleet fleet, SplittableRandom random, long gap, int count) {

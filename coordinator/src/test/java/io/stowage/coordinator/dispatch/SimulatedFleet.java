@@ -19,6 +19,7 @@ import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.WorkerId;
@@ -76,6 +77,7 @@ final class SimulatedFleet implements DispatchClock {
       Stage stage,
       List<Task> tasks,
       List<TaskOutcome> outcomes,
+      Set<Integer> surrendered,
       CompletableFuture<List<TaskOutcome>> answer) {}
 
   /** A worker, through all its processes. */
@@ -92,6 +94,14 @@ final class SimulatedFleet implements DispatchClock {
     private long lastSilent = -NEVER;
     private long cordonedAt = NEVER;
     private long computed;
+
+    /** It computes at one part in so many of the usual speed, as its heartbeats say. */
+    int slowness = 1;
+
+    double queue;
+
+    /** The workers from which it cannot fetch. */
+    final Set<Node> unreached = new HashSet<>();
 
     private Node(WorkerId id) {
       this.id = id;
@@ -161,12 +171,17 @@ final class SimulatedFleet implements DispatchClock {
 
     private void work(Batch batch) {
       Task task = batch.tasks().get(batch.outcomes().size());
-      for (TaskOutput sender : batch.stage().senders().getOrDefault(0, List.of())) {
+      if (batch.surrendered().contains(task.id())) {
+        finish(batch, new TaskOutcome.Failed(new TaskFault.Surrendered()));
+        return;
+      }
+      for (TaskOutput sender : sendersOf(batch.stage(), task)) {
         Node holder = node(sender.worker());
         if (computed > 0) {
           break;
         }
         if (!holder.outputs.contains(sender.task())
+            || unreached.contains(holder)
             || now - holder.pausedAt >= RECEIVERS_PATIENCE) {
           finish(batch, lost(holder.id));
           return;
@@ -175,7 +190,7 @@ final class SimulatedFleet implements DispatchClock {
           return;
         }
       }
-      computed += STEP;
+      computed += STEP / slowness;
       if (computed >= taskTime) {
         outputs.add(task.id());
         var report =
@@ -183,6 +198,22 @@ final class SimulatedFleet implements DispatchClock {
                 task.id(), List.of(OUTPUT), TaskCounters.ZERO, 0, List.of(), List.of(), List.of());
         finish(batch, new TaskOutcome.Done(report));
       }
+    }
+
+    private SurrenderedTasks surrender(List<Integer> offered, int count) {
+      for (Batch batch : isUp && pausedAt == NEVER ? batches : List.<Batch>of()) {
+        List<Integer> given =
+            batch.tasks().stream()
+                .skip(batch.outcomes().size() + 1L)
+                .map(Task::id)
+                .filter(task -> offered.contains(task) && !batch.surrendered().contains(task))
+                .limit(count)
+                .toList();
+        if (batch.surrendered().addAll(given)) {
+          return new SurrenderedTasks(given, 0);
+        }
+      }
+      return SurrenderedTasks.NONE;
     }
 
     private void finish(Batch batch, TaskOutcome outcome) {
@@ -201,6 +232,10 @@ final class SimulatedFleet implements DispatchClock {
 
   final List<Node> nodes;
   final List<Launch> launches = new ArrayList<>();
+
+  /** Whether workers give up tasks that they have not started. */
+  boolean surrenders;
+
   private final long taskTime;
   private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
   private ClusterTopology topology;
@@ -288,7 +323,8 @@ final class SimulatedFleet implements DispatchClock {
           .isEmpty();
       launches.add(new Launch(share, node.id, now));
     }
-    var batch = new Batch(stage, tasks, new ArrayList<>(), new CompletableFuture<>());
+    var batch =
+        new Batch(stage, tasks, new ArrayList<>(), new HashSet<>(), new CompletableFuture<>());
     node.batches.add(batch);
     return batch.answer();
   }
@@ -302,6 +338,9 @@ final class SimulatedFleet implements DispatchClock {
                 switch (method.getName()) {
                   case "isSilent" -> now >= node((WorkerId) arguments[0]).silentAt;
                   case "isCordoned" -> now >= node((WorkerId) arguments[0]).cordonedAt;
+                  case "speed" -> 1.0 / node((WorkerId) arguments[0]).slowness;
+                  case "tasksPerCore" -> node((WorkerId) arguments[0]).queue;
+                  case "isLagging" -> node((WorkerId) arguments[0]).slowness >= 4;
                   default -> method.invoke(ClusterLoad.UNKNOWN, arguments);
                 });
     return proxy(
@@ -309,11 +348,22 @@ final class SimulatedFleet implements DispatchClock {
         (_, method, arguments) ->
             switch (method.getName()) {
               case "run" -> run((Stage) arguments[0], (List<Task>) arguments[1]);
-              case "surrender" -> CompletableFuture.completedFuture(SurrenderedTasks.NONE);
+              case "surrender" ->
+                  CompletableFuture.completedFuture(
+                      surrenders
+                          ? node((WorkerId) arguments[0])
+                              .surrender((List<Integer>) arguments[1], (int) arguments[2])
+                          : SurrenderedTasks.NONE);
               case "ping" -> node((WorkerId) arguments[0]).ping();
               case "clusterLoad" -> load;
               default -> null;
             });
+  }
+
+  private static List<TaskOutput> sendersOf(Stage stage, Task task) {
+    return task.sources().get(0) instanceof TaskInput.Senders senders
+        ? senders.own().orElseGet(() -> stage.senders().getOrDefault(0, List.of()))
+        : List.of();
   }
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {

@@ -161,6 +161,11 @@ final class NativeAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public void stopFetching(WorkerId worker, List<Integer> tasks) {
+    var _ = workers.link(worker).stopFetching(attempt, tasks);
+  }
+
+  @Override
   public CompletableFuture<List<StartedTasks>> stopOrphan(WorkerId worker, long former) {
     return workers.link(worker).stopOrphan(former).exceptionally(_ -> List.of());
   }

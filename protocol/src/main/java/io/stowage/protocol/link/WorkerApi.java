@@ -96,6 +96,13 @@ public interface WorkerApi {
   CompletableFuture<SurrenderedTasks> surrender(long attempt, List<Integer> tasks, int atLeast);
 
   /**
+   * If the message with these tasks has nothing left but to wait for inputs, gives up the tasks
+   * that wait. Their outcomes will be {@link TaskFault.Surrendered}, and what they have downloaded
+   * is kept for their next run.
+   */
+  CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks);
+
+  /**
    * Stops the tasks of an attempt that has lost its coordinator, and lists all that had started.
    */
   CompletableFuture<List<StartedTasks>> stopOrphan(long attempt);

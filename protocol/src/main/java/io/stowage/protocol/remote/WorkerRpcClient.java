@@ -193,6 +193,11 @@ record WorkerRpcClient(
   }
 
   @Override
+  public CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks) {
+    return tell(NOTICE, WorkerRpcMethods.STOP_FETCHING, taskIds(attempt, tasks));
+  }
+
+  @Override
   public CompletableFuture<List<StartedTasks>> stopOrphan(long attempt) {
     return connection.call(
         NOTICE,

@@ -40,6 +40,8 @@ final class WorkerRpcMethods {
       method("release", WorkerProto.TaskIds.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RETIRE =
       method("retire", WorkerProto.TaskIds.parser(), Nothing.parser());
+  static final RpcMethod<WorkerProto.TaskIds, Nothing> STOP_FETCHING =
+      method("stop fetching", WorkerProto.TaskIds.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.SurrenderRequest, WorkerProto.SurrenderedTasks> SURRENDER =
       method(
           "surrender",

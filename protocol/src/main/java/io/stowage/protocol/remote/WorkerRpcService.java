@@ -111,6 +111,10 @@ public final class WorkerRpcService {
             WorkerRpcMethods.RETIRE,
             it -> worker.retire(it.getAttempt(), it.getTasksList()),
             nothing)
+        .starts(
+            WorkerRpcMethods.STOP_FETCHING,
+            it -> worker.stopFetching(it.getAttempt(), it.getTasksList()),
+            nothing)
         .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }
 

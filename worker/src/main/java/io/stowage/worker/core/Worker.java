@@ -439,6 +439,15 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   @Override
+  public CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks) {
+    return answerNow(
+        () ->
+            runningStages.stream()
+                .filter(stage -> stage.has(attempt, tasks))
+                .forEach(WorkerStageExecution::stopFetching));
+  }
+
+  @Override
   public CompletableFuture<List<StartedTasks>> stopOrphan(long attempt) {
     return answer(
         () ->

@@ -8,6 +8,7 @@ import io.stowage.execution.task.OperatorOutputObserver;
 import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
@@ -56,6 +57,7 @@ final class WorkerStageExecution {
   private final AtomicInteger computedTasks = new AtomicInteger();
   private final Set<TaskCheckpoint> started = ConcurrentHashMap.newKeySet();
   private volatile @Nullable TaskFault jobError;
+  private volatile boolean hasStoppedFetching;
 
   private record Run(TaskResult result, WritingTask writing) {}
 
@@ -163,6 +165,15 @@ final class WorkerStageExecution {
             .sum());
   }
 
+  /** A task whose input has arrived may stream the rest, so none such may be unfinished. */
+  void stopFetching() {
+    if (tasks.stream().filter(task -> inputs.arrival(task).isDone()).count()
+        <= computedTasks.get()) {
+      hasStoppedFetching = true;
+      inputs.stopDownloads();
+    }
+  }
+
   WorkerActivity.StageProgress progress(TaskScheduler.Stalls stalls) {
     return new WorkerActivity.StageProgress(
         stage.attempt(),
@@ -251,6 +262,11 @@ final class WorkerStageExecution {
    */
   private TaskOutcome failed(Throwable failure) {
     TaskFault fault = Objects.requireNonNullElseGet(jobError, () -> services.faultOf(failure));
+    if (hasStoppedFetching
+        && fault instanceof TaskFault.JobError error
+        && error.state() == SqlState.QUERY_CANCELED) {
+      return new TaskOutcome.Failed(new TaskFault.Surrendered());
+    }
     if (fault instanceof TaskFault.JobError) {
       jobError = fault;
       cancellation.cancel();

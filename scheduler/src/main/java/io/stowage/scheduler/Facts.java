@@ -1,0 +1,70 @@
+package io.stowage.scheduler;
+
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a {@link Scheduler} asks about tasks and workers. No answer may block.
+ *
+ * @param <T> the caller's description of a task
+ */
+public interface Facts<T> {
+  /**
+   * Outputs of an earlier stage that a task reads.
+   *
+   * @param positions empty if it reads them all
+   * @param isFetched whether they may be on any worker
+   */
+  record Input<T>(StageNode<T> stage, Optional<List<Integer>> positions, boolean isFetched) {}
+
+  /**
+   * How a worker is doing.
+   *
+   * @param speed where 1 is the typical worker's
+   * @param queue the unfinished tasks of all jobs, for each core
+   */
+  record Condition(int cores, double speed, double queue, boolean isLagging) {}
+
+  /** What a worker's heartbeats say of a batch. */
+  enum Activity {
+    /** It may be waiting for the network, as a second run would. */
+    WAITING,
+    /** It computes on a worker of normal speed, so if it is late, it is probably large. */
+    COMPUTING,
+    UNEXPLAINED
+  }
+
+  /** {@code diskWait} is the sum since the batch began. */
+  record Observation(Activity activity, boolean isStalled, long diskWait) {}
+
+  List<Input<T>> inputsOf(T task);
+
+  /** About how many rows it reads. */
+  long rowsOf(T task);
+
+  /** Where a task whose inputs can be read runs, unless another worker would end it sooner. */
+  Optional<WorkerId> homeOf(T task);
+
+  /** A few workers that take tasks, are not running this one, and could start it at once. */
+  List<WorkerId> candidatesOf(T task);
+
+  /** Whether only a fault or a hedge may take the task from its home. */
+  boolean isPinned(T task);
+
+  /** Whether the tasks of one message share work, which each further message would repeat. */
+  boolean sharesWork(T task);
+
+  /** Whether such a further message may be sent. If so, its bytes have now been set aside. */
+  boolean tryPayForMessage(T task);
+
+  /** Whether the task uses the network, and this worker's link is full or broken. */
+  boolean isLimitedByLink(T task, WorkerId worker);
+
+  /** Whether a second run could stand in for one that may yet deliver. */
+  boolean mayHedge(T task);
+
+  Condition conditionOf(WorkerId worker);
+
+  Observation observe(Batch<T> batch);
+}

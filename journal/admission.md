@@ -71,8 +71,11 @@ has a part of the smallest worker's memory to give out, in proportion to the num
 
 - A job within an equal share of that part never waits. Otherwise a query on a small table would wait behind a sort that takes
   hours.
-- Heavier jobs start in the order of their arrival, when they fit. Letting smaller ones overtake would pack better, and
-  starve the largest. Only a user who has a heavy job running is overtaken, by those who have none.
+- Heavier jobs at first started strictly in the order of their arrival, lest smaller ones starve the largest. [On 500 machines](target-mix-on-500-machines.md) loads of 2 MB a worker then waited for 638 s
+  behind loads of 474 MB, beside idle workers. Now a job that fits passes an earlier one, as long as that one still fits beside all that have passed it. So a job starts at the latest when those before it have ended,
+  which a random test checks. A user who has a heavy job running is also overtaken by those who have none.
+- A claim is the mean over all workers, and at most three quarters of those that the job can use. Gathered rows used to count at every worker. Accounts for each worker were not built: which holder runs a task is decided
+  much later, and the mean differs from them only in admitting more jobs to a busy group, whose workers bound their memory themselves.
 - One that does not fit starts when no other heavy job runs, and spills. A wrong estimate thus costs time, and never fails a job.
 - A second attempt does not wait: other jobs' commits may be deferred to it while they hold their memory, which would deadlock.
 

@@ -37,6 +37,11 @@ differed only in ignoring the verdict. Each ran once, on a machine whose load wa
 The run suggests that the longest waits are gone. It shows no gain for small jobs: one that meets a pause still waits about two seconds for the verdict, and its worker
 hears of that up to a second later. To do better, work must be hedged before anybody is called silent.
 
+## Giving up at once was wrong for long receivers
+On [200 machines](where-the-time-goes.md) at three times the target's rate, workers paused for 3 to 8 s to collect garbage. Each pause failed every receiver of every stage that still needed that sender: one job lost 930, 359 and 609 tasks
+in turn, most after half a minute of work, and the night counted 141 GB as repeated. A receiver cannot know whether a silence will end, so `SilencePatience` treats it as the choice between renting and buying: it waits for as long as it has worked so far,
+and at most 15 s. A small job still gives up at once. Its gain has not been measured by itself.
+
 ## What failed
 - The retry first used `CompletableFuture.delayedExecutor`, which the simulation cannot control, and 36 of 142 seeds failed. With `completeOnTimeout`, 300 of 300 pass.
 - The test of a paused sender first expected rows in their senders' order. A large input is interleaved, so it now compares them with an undisturbed run.

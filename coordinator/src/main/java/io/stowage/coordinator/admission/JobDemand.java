@@ -9,12 +9,13 @@ import java.util.List;
 /**
  * What a plan is expected to take of the cluster.
  *
- * @param memoryBytes at each worker, by {@link JobMemoryEstimator}
+ * @param memoryBytes at the mean worker, by {@link JobMemoryEstimator}
+ * @param reach the share of the workers that hold those bytes
  * @param rows those that all its operators return together
  * @param movedBytes what it exchanges and writes, before compression
  */
-public record JobDemand(long memoryBytes, double rows, double movedBytes) {
-  public static final JobDemand NONE = new JobDemand(0, 0, 0);
+public record JobDemand(long memoryBytes, double reach, double rows, double movedBytes) {
+  public static final JobDemand NONE = new JobDemand(0, 0, 0, 0);
 
   /** About a second's work. */
   private static final double LARGE_ROWS_PER_CORE = 50e6;
@@ -23,8 +24,9 @@ public record JobDemand(long memoryBytes, double rows, double movedBytes) {
   private static final double LARGE_BYTES_PER_LINK = 50e6;
 
   public static JobDemand of(JobPlan plan, int workers) {
+    var memory = new JobMemoryEstimator(workers);
     return new JobDemand(
-        new JobMemoryEstimator(workers).of(plan),
+        memory.of(plan), memory.reachOf(plan),
         plan.nodes().mapToDouble(node -> (double) node.estimate().rows()).sum(),
         plan.nodes()
             .filter(node -> node.operator() instanceof Exchange || node.operator().writesFiles())
@@ -34,7 +36,7 @@ public record JobDemand(long memoryBytes, double rows, double movedBytes) {
 
   /** For a job that is planned only as it runs, and exchanges so many bytes. */
   public static JobDemand ofExchange(long bytes, int workers) {
-    return new JobDemand(bytes / workers, 0, (double) bytes);
+    return new JobDemand(bytes / workers, 1, 0, (double) bytes);
   }
 
   /** Whether it would keep all these workers' cores busy for long, or links that have a backlog. */

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.admission;
 
+import io.stowage.catalog.placement.Copyset;
+import java.util.stream.Stream;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -29,8 +31,28 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
 
-/** Estimates how much of one worker's memory a plan would fill if it never spilled. */
+/** Estimates how much of the workers' memory a plan would fill if it never spilled. */
 public record JobMemoryEstimator(int workers) {
+  /** The share of the workers on which its rows can be kept. Any holder may run a partition. */
+  public double reachOf(JobPlan plan) {
+    long most =
+        plan.nodes()
+            .filter(node -> kept(node) > 0)
+            .flatMap(node -> Stream.concat(Stream.of(node), node.inputs().stream()))
+            .mapToLong(
+                node ->
+                    switch (node.distribution()) {
+                      case Distribution.Single _ -> 1;
+                      case Distribution.Partitioned spread ->
+                          (long) Copyset.COPIES * spread.scheme().partitions();
+                      case Distribution.Scattered _, Distribution.Replicated _ -> workers;
+                    })
+            .max()
+            .orElse(1);
+    return Math.min(1, (double) most / workers);
+  }
+
+  /** The mean over all workers, of which it may use only some. */
   public long of(JobPlan plan) {
     double materialized =
         plan.materialized().values().stream()
@@ -75,12 +97,12 @@ public record JobMemoryEstimator(int workers) {
     };
   }
 
-  /** One worker's part of a node's output. */
+  /** The mean worker's part of a node's output. */
   private double share(PhysicalPlan node) {
     double bytes = (double) node.estimate().bytes();
     return switch (node.distribution()) {
-      case Distribution.Single _, Distribution.Replicated _ -> bytes;
-      case Distribution.Scattered _, Distribution.Partitioned _ -> bytes / workers;
+      case Distribution.Replicated _ -> bytes;
+      case Distribution.Single _, Distribution.Scattered _, Distribution.Partitioned _ -> bytes / workers;
     };
   }
 }

@@ -9,9 +9,10 @@ import java.util.function.LongSupplier;
 
 /**
  * The second step of admission: shares worker memory among the jobs that the {@link AdmissionQueue}
- * has started. A light job, which needs no more than an equal share, never waits. Heavy jobs start
- * in order of arrival, each as soon as it fits or no other heavy job is running. So no job starves,
- * and one that is larger than the whole memory runs without other heavy jobs, and spills.
+ * has started. A light job, which needs no more than an equal share, never waits. A heavy job
+ * starts as soon as it fits, if each earlier one that waits would still fit beside those that have
+ * passed it. So none starves. A job claims at most three quarters of the workers that it can use, and
+ * spills the rest: two that are too large for the cluster take turns, and smaller ones run beside them.
  *
  * <p>A user who has a heavy job running lets those go first who have none. Otherwise that user's
  * next job could keep them from memory that is free, for as long as the first one runs. And since a
@@ -21,6 +22,8 @@ import java.util.function.LongSupplier;
 public final class MemoryAdmissionController {
   /** For each running heavy job, how long after the latest one's start the next may overcommit. */
   private static final long PATIENCE_NANOS = 5_000_000_000L;
+
+  private static final double LARGEST_CLAIM = 0.75;
 
   private final Deque<MemoryClaim> waiting = new ArrayDeque<>();
 
@@ -45,10 +48,17 @@ public final class MemoryAdmissionController {
     private final CountDownLatch granted = new CountDownLatch(1);
     private boolean closed;
 
-    private MemoryClaim(String user, long memoryEstimate) {
+    /** The later claims that were granted while this one waited, and are still held. */
+    private final List<MemoryClaim> passedBy = new ArrayList<>();
+
+    private MemoryClaim(String user, JobDemand demand) {
       this.user = user;
-      bytes = Math.min(memoryEstimate, capacity.memory());
-      heavy = memoryEstimate > capacity.memory() / capacity.jobs();
+      bytes = Math.min(demand.memoryBytes(), (long) (LARGEST_CLAIM * demand.reach() * capacity.memory()));
+      heavy = bytes > capacity.memory() / capacity.jobs();
+    }
+
+    private long room() {
+      return capacity.memory() - bytes - passedBy.stream().mapToLong(later -> later.bytes).sum();
     }
 
     public boolean isGranted() {
@@ -58,7 +68,7 @@ public final class MemoryAdmissionController {
     /** Says why it is not granted, as the end of "it is waiting for". */
     public String describeWait() {
       synchronized (MemoryAdmissionController.this) {
-        return "memory: it claims %,d MB at each worker, running jobs have claimed %,d of %,d MB, and %d large jobs are waiting"
+        return "memory: it claims %,d MB of the mean worker, running jobs have claimed %,d of %,d MB, and %d large jobs are waiting"
             .formatted(bytes >> 20, taken >> 20, capacity.memory() >> 20, waiting.size());
       }
     }
@@ -75,8 +85,8 @@ public final class MemoryAdmissionController {
   }
 
   /** Asks for the memory that {@link JobMemoryEstimator} expects a job to need. */
-  public synchronized MemoryClaim claim(String user, long memoryEstimate) {
-    MemoryClaim claim = new MemoryClaim(user, memoryEstimate);
+  public synchronized MemoryClaim claim(String user, JobDemand demand) {
+    MemoryClaim claim = new MemoryClaim(user, demand);
     if (claim.heavy) {
       waiting.add(claim);
       grantInTurn();
@@ -87,8 +97,8 @@ public final class MemoryAdmissionController {
   }
 
   /** Grants the memory at once, even if it does not fit. */
-  public synchronized MemoryClaim claimWithoutWaiting(String user, long memoryEstimate) {
-    MemoryClaim claim = new MemoryClaim(user, memoryEstimate);
+  public synchronized MemoryClaim claimWithoutWaiting(String user, JobDemand demand) {
+    MemoryClaim claim = new MemoryClaim(user, demand);
     grant(claim);
     return claim;
   }
@@ -106,11 +116,28 @@ public final class MemoryAdmissionController {
               .findFirst()
               .orElse(waiting.element());
       if (!heavyUsers.isEmpty() && taken + next.bytes > capacity.memory() && !mayOvercommit(next)) {
-        return;
+        break;
       }
-      waiting.remove(next);
-      grant(next);
+      grantWaiting(next);
     }
+    long room = Long.MAX_VALUE;
+    for (MemoryClaim claim : List.copyOf(waiting)) {
+      if (claim.bytes <= Math.min(room, capacity.memory() - taken)) {
+        grantWaiting(claim);
+        room -= claim.bytes;
+      } else {
+        room = Math.min(room, claim.room());
+      }
+    }
+  }
+
+  private void grantWaiting(MemoryClaim claim) {
+    waiting.stream()
+        .takeWhile(earlier -> !earlier.equals(claim))
+        .forEach(earlier -> earlier.passedBy.add(claim));
+    waiting.remove(claim);
+    claim.passedBy.clear();
+    grant(claim);
   }
 
   private boolean mayOvercommit(MemoryClaim claim) {
@@ -134,6 +161,7 @@ public final class MemoryAdmissionController {
       taken -= claim.bytes;
       if (claim.heavy) {
         heavyUsers.remove(claim.user);
+        waiting.forEach(earlier -> earlier.passedBy.remove(claim));
       }
     }
     claim.closed = true;

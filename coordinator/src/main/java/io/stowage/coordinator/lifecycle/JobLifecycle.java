@@ -249,13 +249,12 @@ final class JobLifecycle {
         && !ticket.tryRunAsLarge()) {
       return new AttemptOutcome.Requeued();
     }
-    long memoryEstimate = demand.memoryBytes();
     String user = request.jobSettings().user().name();
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
     try (MemoryAdmissionController.MemoryClaim memory =
         jobClient.hasBegun()
-            ? context.memoryAdmission().claimWithoutWaiting(user, memoryEstimate)
-            : context.memoryAdmission().claim(user, memoryEstimate)) {
+            ? context.memoryAdmission().claimWithoutWaiting(user, demand)
+            : context.memoryAdmission().claim(user, demand)) {
       if (!memory.isGranted()) {
         Optional<JobRecord> first = jobClient.submit();
         if (first.isPresent()) {

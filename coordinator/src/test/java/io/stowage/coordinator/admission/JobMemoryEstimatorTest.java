@@ -44,15 +44,15 @@ class JobMemoryEstimatorTest {
   }
 
   @Test
-  void gatheredRowsAreHeldWhereTheyWereMadeAndThenAllByOneWorker() {
+  void gatheredRowsAreHeldWhereTheyWereMadeAndThenByOneWorkerOfTheFour() {
     PhysicalPlan gathered =
         node(new Exchange(new ExchangeKind.Gather()), Distribution.SINGLE, 400, scan(400));
-    assertThat(onFourWorkers(over(gathered, SORT))).isEqualTo(100 + 400);
+    assertThat(onFourWorkers(over(gathered, SORT))).isEqualTo(100 + 400 / 4);
   }
 
   @Test
   void aWildEstimateDoesNotWrap() {
-    PhysicalPlan huge = node(SORT, Distribution.SINGLE, Long.MAX_VALUE, scan(1));
+    PhysicalPlan huge = node(SORT, Distribution.REPLICATED, Long.MAX_VALUE, scan(1));
     assertThat(onFourWorkers(over(huge, SORT))).isEqualTo(Long.MAX_VALUE);
   }
 }

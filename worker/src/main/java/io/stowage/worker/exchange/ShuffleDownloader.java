@@ -57,6 +57,7 @@ final class ShuffleDownloader {
   private final long attempt;
   private final ExchangeContext exchangeContext;
   private final PendingFutures calls = new PendingFutures();
+  private final SilencePatience patience = new SilencePatience(System::nanoTime);
   private volatile boolean stopped;
 
   /**
@@ -173,7 +174,7 @@ final class ShuffleDownloader {
     follow(
         () -> {
           var portions =
-              exchangeContext.workers().link(first.output().worker()).open(openShuffleRequest);
+              patience.call(() -> exchangeContext.workers().link(first.output().worker()).open(openShuffleRequest));
           var _ =
               portions.whenCompleteAsync(
                   (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
@@ -319,10 +320,10 @@ final class ShuffleDownloader {
 
   private CompletableFuture<List<ByteBuffer>> fetch(
       BlockRange range, Optional<FingerprintQuery> query, TransferScheduler.Request turn) {
-    return exchangeContext
+    return patience.call(() -> exchangeContext
         .transfers()
         .download(
-            turn, () -> exchangeContext.workers().link(turn.peer()).fetch(message(range, query)));
+            turn, () -> exchangeContext.workers().link(turn.peer()).fetch(message(range, query))));
   }
 
   private ShuffleBlockRange message(BlockRange range, Optional<FingerprintQuery> query) {

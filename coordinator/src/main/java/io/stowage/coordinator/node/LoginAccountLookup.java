@@ -37,7 +37,7 @@ public final class LoginAccountLookup {
    */
   private static final int MOST_AT_ONCE = 1024;
 
-  private static final ScramVerifier UNKNOWN_PASSWORD =
+  private final ScramVerifier unknownPassword =
       PasswordHashing.verifier(UUID.randomUUID().toString());
 
   private final Catalog catalog;
@@ -56,7 +56,7 @@ public final class LoginAccountLookup {
       return catalog
           .call(new CatalogQuery.ReadUser(name))
           .filter(CatalogUser::canLogIn)
-          .map(LoginAccountLookup::accountOf);
+          .map(this::accountOf);
     } catch (StowageException e) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,
@@ -107,10 +107,10 @@ public final class LoginAccountLookup {
         .collect(Collectors.toSet());
   }
 
-  private static LoginAccount accountOf(CatalogUser user) {
+  private LoginAccount accountOf(CatalogUser user) {
     return new LoginAccount(
         user.principal(),
-        user.password().filter(_ -> !user.role().ldap()).orElse(UNKNOWN_PASSWORD),
+        user.password().filter(_ -> !user.role().ldap()).orElse(unknownPassword),
         user.superuser(),
         user.limit(UserLimit.MAX_SESSIONS),
         user.role().ldap());

@@ -3,3 +3,75 @@
 ## The question
 [The run on 500 machines](target-mix-on-500-machines.md) only inferred that jobs wait for slow machines. On the customer's 600 workers, how much of a job's time is computing,
 how much is the tail behind the slowest tenth, and how much is waiting that all workers share? One machine cannot tell, since it has no round trips and no uneven hosts.
+
+## The method
+Each task reports what it waited for, and the coordinator notes when each worker of a stage was called and had answered ([`system.stages`](../docs/explain.md#where-the-time-goes)). A job's critical path is its last stage, the last that ended
+before that one began, and so on. `scripts/fleet/report` sums those paths, and the samples of every machine's `/proc`.
+
+**The size.** 600 workers, as the customer has, of 1.1 GB each on 200 virtual machines of one core and 4 GB. Two coordinators had eight cores, and three catalog members two. TLS was on, and there were no caps, faults or second layouts.
+The tables were 130 GB and not 70 TB, since a machine has 32 GB of disk. The target's 1,000 machines were not asked for: one such run costs most of the budget, which is kept for the finished design.
+
+    ./stowage bench references mix.json --machines 200 --seed 2711 --duckdb-scale 10
+    scripts/fleet/night ./stowage results URL,URL mix.json --jobs 2000 --seconds 360
+
+That is the target's 100 jobs an hour for each machine, and twice the customer's rate. The large set had 12 different jobs and not 40, and the blind planner answered for it and for the medium one. Each figure is from one run.
+
+## Before the work on slow machines
+This is 7b32a5d92 without the commits of other work before it, so 5e6f2c0b0 with the record added. All 2,000 answers were right. That first record split a stage's repeats into rows of their own, which were joined again afterwards.
+
+**Computing is 2% of a job's time, and the machines are half idle. About half of the time is the tail, and most of the rest is waiting for the slowest sender.**
+
+| | Small | Its slowest 1% | Medium | Large |
+|---|---|---|---|---|
+| Jobs | 1,800 | 18 | 180 | 20 |
+| **Typical job; slowest 1%, s** | **1.5; 17.4** | 22.8; 43.7 | **4.6; 45.5** | **14.4; 109** |
+| **The limit for the typical job, s** | **0.06** | | **0.12** | **0.4** |
+| Its processor s; MB sent; workers | 0.49; 4.3; 32 | 1.4; 27; 32 | 5.1; 60; 128 | 65; 406; 256 |
+| *Phases: mean s until half; 90%; all workers had finished* | | | | |
+| Scan | 0.04; 0.14; 0.41 | 0.08; 0.3; 2.2 | 0.11; 0.29; 1.1 | 0.47; 0.89; 2.5 |
+| Exchange | 0.34; 0.52; 0.83 | 0.8; 2.7; 10 | 1.4; 1.9; 3.9 | 4.3; 6.4; 7.9 |
+| Scan and write | 0.13; 0.37; 1.3 | 0.43; 1.2; 25 | 0.3; 0.77; 4.8 | 1.9; 3.8; 13 |
+| Exchange and write | 0.67; 1.1; 1.9 | 4.3; 6.7; 16 | 1.9; 2.6; 6.3 | 15; 19; 27 |
+| *% of the jobs' time, up to the 90%* | | | | |
+| Computing | 2 | 1 | 1 | 2 |
+| Reading disks | 0 | 0 | 0 | 0 |
+| Receiving exchanges, which ends with the slowest sender | 19 | 15 | 16 | 43 |
+| Syncing files and sending copies | 4 | 1 | 2 | 2 |
+| Waiting for a core behind other tasks; behind other threads or the host | 3; 7 | 1; 8 | 1; 5 | 1; 5 |
+| Waiting for calls and answers | 4 | 1 | 2 | 1 |
+| *% of the jobs' time, otherwise* | | | | |
+| **The long tail** | **45** | **66** | **63** | **40** |
+| Admission and planning; the commit, with its ping of the holders | 1; 16 | 0; 7 | 0; 9 | 0; 5 |
+| *Why the last were last, % of the tail* | | | | |
+| A slower machine: its queue, stalls and calls | 51 | 27 | 35 | 65 |
+| More work | 0 | 0 | 1 | 9 |
+| A repeat, after a fault or for a slow worker | 6 | 11 | 6 | 9 |
+| Waiting for others: a sender; the holder of a copy | 19; 24 | 30; 33 | 29; 30 | 18; 0 |
+
+A job's limit is its tasks' processor time spread over the machines that it used, its bytes over their links at 100 Mbit/s, and 15 round trips of 3 ms.
+
+**The night** took 382 s, of which the timetable fixed 360. Its jobs needed 5,079 processor seconds and 129 GB, which is 25 s of all cores and 52 s of all links at 100 Mbit/s. So the limit is about 140,000 jobs an hour.
+
+**Pushed to 60,000 jobs an hour** for 150 s, it collapsed. The 2,500 jobs were all right, but took 351 s, which is **25,600 an hour, or under a fifth of the limit**. Small jobs took 9.7 s, their slowest 1% 95 s, and large ones 99 s.
+There were 11,258 repeated tasks, and 141 GB counted as repeated beside 362 GB shuffled. That night's stages were not kept: our one query for all of them returned nothing.
+
+| A worker's machine, % of its core | 20,000 an hour | 60,000 an hour |
+|---|---|---|
+| Tasks | 10 | 20 |
+| Serving calls; the sockets' threads | 7; 5 | 11; 8 |
+| Compilers, 15 minutes after the start | 7 | 8 |
+| The rest of the workers | 2 | 4 |
+| The kernel, the tunnel and others | 13 | 20 |
+| Taken by the host: mean; most | 8; 41 | 13; 43 |
+| Waiting for the disk | 0.1 | 0.1 |
+| Idle: mean; least | 48; 3 | 17; 0 |
+| MB a second sent; read; written | 1.8; 8.2; 2.1 | 3.6; 11; 5.5 |
+| Sockets | 3,960 | 3,870 |
+
+### What it corrected
+- **Two machines of the 200 were last in 38% of all the tails' time.** The host took 40% of the worse one's core, and 15 threads waited for it. Yet it was called silent only now and then, so silence alone finds few slow machines.
+- **A slow machine is waited for as a sender and as the holder of a copy as much as for its own tasks.** Moving its tasks alone would win a third of the time.
+- Skew, admission, planning and disks were no part of it. We had guessed that admission was; it is, but only for loads.
+- **The collapse is a storm of our own making.** A starved worker's full collection took up to 8.5 s, and every receiver that needed it then failed ([silent-peers.md](silent-peers.md)).
+- Of the workers' samples, 11% were in the entropy coder and 6% computed copies, though no link was capped.
+- The load took 464 s, and the system then regrouped 53 tables, which moved 92 GB.

@@ -26,7 +26,8 @@ public record JobDemand(long memoryBytes, double reach, double rows, double move
   public static JobDemand of(JobPlan plan, int workers) {
     var memory = new JobMemoryEstimator(workers);
     return new JobDemand(
-        memory.of(plan), memory.reachOf(plan),
+        memory.of(plan),
+        memory.reachOf(plan),
         plan.nodes().mapToDouble(node -> (double) node.estimate().rows()).sum(),
         plan.nodes()
             .filter(node -> node.operator() instanceof Exchange || node.operator().writesFiles())

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.admission;
 
 import io.stowage.catalog.placement.Copyset;
-import java.util.stream.Stream;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -30,6 +29,7 @@ import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
+import java.util.stream.Stream;
 
 /** Estimates how much of the workers' memory a plan would fill if it never spilled. */
 public record JobMemoryEstimator(int workers) {
@@ -102,7 +102,8 @@ public record JobMemoryEstimator(int workers) {
     double bytes = (double) node.estimate().bytes();
     return switch (node.distribution()) {
       case Distribution.Replicated _ -> bytes;
-      case Distribution.Single _, Distribution.Scattered _, Distribution.Partitioned _ -> bytes / workers;
+      case Distribution.Single _, Distribution.Scattered _, Distribution.Partitioned _ ->
+          bytes / workers;
     };
   }
 }

@@ -11,8 +11,9 @@ import java.util.function.LongSupplier;
  * The second step of admission: shares worker memory among the jobs that the {@link AdmissionQueue}
  * has started. A light job, which needs no more than an equal share, never waits. A heavy job
  * starts as soon as it fits, if each earlier one that waits would still fit beside those that have
- * passed it. So none starves. A job claims at most three quarters of the workers that it can use, and
- * spills the rest: two that are too large for the cluster take turns, and smaller ones run beside them.
+ * passed it. So none starves. A job claims at most three quarters of the workers that it can use,
+ * and spills the rest: two that are too large for the cluster take turns, and smaller ones run
+ * beside them.
  *
  * <p>A user who has a heavy job running lets those go first who have none. Otherwise that user's
  * next job could keep them from memory that is free, for as long as the first one runs. And since a
@@ -53,7 +54,9 @@ public final class MemoryAdmissionController {
 
     private MemoryClaim(String user, JobDemand demand) {
       this.user = user;
-      bytes = Math.min(demand.memoryBytes(), (long) (LARGEST_CLAIM * demand.reach() * capacity.memory()));
+      bytes =
+          Math.min(
+              demand.memoryBytes(), (long) (LARGEST_CLAIM * demand.reach() * capacity.memory()));
       heavy = bytes > capacity.memory() / capacity.jobs();
     }
 

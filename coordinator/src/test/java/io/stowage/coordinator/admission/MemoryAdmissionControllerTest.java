@@ -2,9 +2,9 @@ package io.stowage.coordinator.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Random;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -66,8 +66,7 @@ class MemoryAdmissionControllerTest {
   void oneUsersWaitingJobDoesNotKeepAnotherUserFromFreeMemory() {
     var endless = claim("ann", 600);
     var second = claim("ann", 600);
-    assertThat(granted(endless, second, claim("bob", 300)))
-        .containsExactly(true, false, true);
+    assertThat(granted(endless, second, claim("bob", 300))).containsExactly(true, false, true);
   }
 
   @Test
@@ -113,12 +112,7 @@ class MemoryAdmissionControllerTest {
   void lightJobsNeitherWaitForAHeavyOneNorKeepItOut() {
     MemoryAdmissionController.MemoryClaim before = claim("ann", 100);
     MemoryAdmissionController.MemoryClaim giant = claim("ann", 5000);
-    assertThat(
-            granted(
-                before,
-                giant,
-                claim("ann", 200),
-                claim("ann", 100)))
+    assertThat(granted(before, giant, claim("ann", 200), claim("ann", 100)))
         .containsExactly(true, true, false, true);
   }
 
@@ -134,7 +128,8 @@ class MemoryAdmissionControllerTest {
   @Test
   void memoryClaimedWithoutWaitingCountsAndCapacityFollowsTheCluster() {
     claim("ann", 600);
-    MemoryAdmissionController.MemoryClaim seized = memoryAdmission.claimWithoutWaiting("ann", everywhere(600));
+    MemoryAdmissionController.MemoryClaim seized =
+        memoryAdmission.claimWithoutWaiting("ann", everywhere(600));
     MemoryAdmissionController.MemoryClaim next = claim("ann", 300);
     assertThat(granted(seized, next)).containsExactly(true, false);
     memoryAdmission.resize(new AdmissionCapacity(10, 1500));

@@ -192,7 +192,8 @@ class AdmissionOverloadTest extends InMemoryClusterTestBase {
   @Test
   void aHeavyJobWaitsForMemoryOnRecordWhileALightOnePasses() {
     makeT("");
-    client.run("CREATE TABLE wide AS SELECT k, repeat('x', 500) || v AS v FROM t WHERE k <= 250");
+    client.run(
+        "CREATE TABLE wide PARTITIONED BY HASH (k) AS SELECT k, repeat('x', 500) || v AS v FROM t WHERE k <= 250");
     List<CompletableFuture<String>> jobs;
     try (var _ = cluster.holdTasks()) {
       var first = cluster.connect().start(HEAVY.formatted("first"));

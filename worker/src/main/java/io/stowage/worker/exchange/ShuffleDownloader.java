@@ -174,7 +174,12 @@ final class ShuffleDownloader {
     follow(
         () -> {
           var portions =
-              patience.call(() -> exchangeContext.workers().link(first.output().worker()).open(openShuffleRequest));
+              patience.call(
+                  () ->
+                      exchangeContext
+                          .workers()
+                          .link(first.output().worker())
+                          .open(openShuffleRequest));
           var _ =
               portions.whenCompleteAsync(
                   (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
@@ -320,10 +325,14 @@ final class ShuffleDownloader {
 
   private CompletableFuture<List<ByteBuffer>> fetch(
       BlockRange range, Optional<FingerprintQuery> query, TransferScheduler.Request turn) {
-    return patience.call(() -> exchangeContext
-        .transfers()
-        .download(
-            turn, () -> exchangeContext.workers().link(turn.peer()).fetch(message(range, query))));
+    return patience.call(
+        () ->
+            exchangeContext
+                .transfers()
+                .download(
+                    turn,
+                    () ->
+                        exchangeContext.workers().link(turn.peer()).fetch(message(range, query))));
   }
 
   private ShuffleBlockRange message(BlockRange range, Optional<FingerprintQuery> query) {

@@ -1,5 +1,6 @@
 package io.stowage.optimizer;
 
+import io.stowage.model.plan.Window;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -26,7 +27,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Splits a join or an aggregate in two when some key values have too many rows for one task.
+ * Splits a join, an aggregate or a window in two when some key values have too many rows for one task.
  *
  * <p>For example, if customer 7 has a third of the orders, {@code orders JOIN customers} becomes
  * the UNION ALL of two joins: one of both inputs filtered to customer 7, and one of all other rows.
@@ -103,7 +104,7 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
 
   private LogicalPlan split(LogicalPlan plan, UnaryOperator<LogicalPlan> share) {
     return Optional.of(plan)
-        .filter(_ -> plan.operator() instanceof Join || plan.operator() instanceof Aggregate)
+        .filter(_ -> plan.operator() instanceof Join || plan.operator() instanceof Aggregate || plan.operator() instanceof Window)
         .flatMap(_ -> halves(plan, share))
         .map(Halves::united)
         .orElseGet(
@@ -122,6 +123,9 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
           .filter(side -> readsHotRows(side.of(plan.inputs())))
           .findFirst()
           .map(side -> joined(join, side, plan.inputs(), share));
+    }
+    if (plan.operator() instanceof Window window) {
+      return readsHotRows(plan.input()) && window.keys().containsAll(keys) ? Optional.of(parted(plan.input(), keys).under(window)) : Optional.empty();
     }
     if (plan.operator() instanceof Aggregate aggregate) {
       return halves(plan.input(), share)

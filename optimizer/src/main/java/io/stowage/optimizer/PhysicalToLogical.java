@@ -1,5 +1,7 @@
 package io.stowage.optimizer;
 
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -32,7 +34,7 @@ final class PhysicalToLogical {
   private PhysicalToLogical() {}
 
   static LogicalPlan of(PhysicalPlan plan) {
-    List<LogicalPlan> inputs = plan.inputs().stream().map(PhysicalToLogical::of).toList();
+    List<LogicalPlan> inputs = NaiveShuffleMeteringPoints.naiveInputs(plan).stream().map(PhysicalToLogical::of).toList();
     Optional<LogicalOperator> operator =
         switch (plan.operator()) {
           case TableScan table -> Optional.of(table.scan());
@@ -41,7 +43,8 @@ final class PhysicalToLogical {
           case StreamAggregate stream -> Optional.of(over(inputs.getFirst(), stream.aggregate()));
           case DeletionVectorWrite _ ->
               throw new IllegalArgumentException("deletion vectors are not planned");
-          case TableWrite table -> Optional.of(table.write());
+          case SpreadWindow spread -> spread.readsSummary() ? Optional.of(spread.window()) : Optional.empty();
+ case TableWrite table -> Optional.of(table.write());
           case LogicalOperator both -> Optional.of(both);
           case Exchange _, Sort _, PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _ ->
               Optional.empty();

@@ -2,6 +2,7 @@ package io.stowage.acceptance.fuzz;
 
 import static java.util.stream.Collectors.joining;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationDetector;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
 import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
@@ -63,6 +64,10 @@ final class FuzzCoverageCounts {
     return "runs with " + adaptation + (belowSkippedExchange ? " below a skipped exchange" : "");
   }
 
+  static String nameOf(SpreadWindow.Step step) {
+    return "plans with a window's step " + step;
+  }
+
   static String transformedBy(String rule) {
     return "jobs transformed by " + rule;
   }
@@ -102,6 +107,9 @@ final class FuzzCoverageCounts {
         FULL_JOINS_SORTED,
         claimsEitherKey(
             outcome, node -> node.delivered().order().stream().map(SortKey::column).toList()));
+    outcome.run().plan().nodes()
+        .flatMap(node -> node.operator() instanceof SpreadWindow spread ? Stream.of(spread.step()) : Stream.empty())
+        .distinct().forEach(step -> add(nameOf(step), true));
     add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
     add(
         STORED_JOINS_READ,

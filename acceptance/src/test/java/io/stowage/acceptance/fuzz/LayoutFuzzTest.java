@@ -2,6 +2,7 @@ package io.stowage.acceptance.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
 import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.util.ArrayList;
@@ -35,6 +36,9 @@ class LayoutFuzzTest {
     for (PlanAdaptationKind adaptation : PlanAdaptationKind.values()) {
       events.add(FuzzCoverageCounts.nameOf(adaptation, false));
       events.add(FuzzCoverageCounts.nameOf(adaptation, true));
+    }
+    for (SpreadWindow.Step step : SpreadWindow.Step.values()) {
+      events.add(FuzzCoverageCounts.nameOf(step));
     }
     TransformationRules.ALL.forEach(
         rule -> events.add(FuzzCoverageCounts.transformedBy(rule.name())));

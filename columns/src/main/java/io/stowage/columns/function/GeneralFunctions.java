@@ -68,7 +68,7 @@ final class GeneralFunctions {
         define(ScalarFunction.TRY, NEGLIGIBLE).kernel(TolerantKernel::new),
         define(ScalarFunction.RANDOM, NONE).kernel(_ -> new RandomKernels()::doubles),
         define(ScalarFunction.RANDOM_UUID, NONE).kernel(_ -> new RandomKernels()::uuids),
-        define(ScalarFunction.ORDER_BUCKET, NONE).kernel(_ -> OrderBuckets::of),
+        
         define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
   }
 }

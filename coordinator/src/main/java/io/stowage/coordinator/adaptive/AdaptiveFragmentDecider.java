@@ -1,5 +1,7 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.external.ExternalSink;
@@ -60,6 +62,9 @@ record AdaptiveFragmentDecider(
   private static final int COUNT_AT_MOST_ONE_IN = 8;
 
   FragmentDecision decide(ReadyFragmentFinder.Fragment fragment) {
+    if (sortsIntoRanges(fragment.plan())) {
+      return planTasks(fragment.plan(), withOwnBounds(fragment.plan()), fragment.exchange());
+    }
     return chooseRangeBounds(fragment.plan())
         .or(() -> hotKeys(fragment.plan()))
         .or(() -> measureScales(fragment.plan()))
@@ -68,6 +73,9 @@ record AdaptiveFragmentDecider(
 
   /** A launch without tasks, which gives the fragment an output without rows. */
   FragmentDecision skip(ReadyFragmentFinder.Fragment fragment) {
+    if (sortsIntoRanges(fragment.plan())) {
+      return new FragmentDecision.Launch(fragment.plan(), withOwnBounds(fragment.plan()), List.of(), Optional.empty());
+    }
     return chooseRangeBounds(fragment.plan())
         .orElseGet(
             () ->
@@ -86,7 +94,19 @@ record AdaptiveFragmentDecider(
             .orElse(true);
   }
 
+  private static boolean sortsIntoRanges(PhysicalPlan fragment) {
+    return fragment.operator() instanceof SpreadWindow spread && spread.step() == SpreadWindow.Step.RANGES;
+  }
+
+  private PhysicalPlan withOwnBounds(PhysicalPlan ranges) {
+    return sampledBounds(ranges).map(scheme -> WindowSummaries.withBounds(ranges, scheme)).orElse(ranges);
+  }
+
   private Optional<FragmentDecision> chooseRangeBounds(PhysicalPlan fragment) {
+    return sampledBounds(fragment).map(FragmentDecision.SetRangeBounds::new);
+  }
+
+  private Optional<Scheme> sampledBounds(PhysicalPlan fragment) {
     return fragment
         .nodes()
         .flatMap(
@@ -98,8 +118,7 @@ record AdaptiveFragmentDecider(
                                 .orElseThrow()
                                 .chooseBounds(open))
                     .stream())
-        .findFirst()
-        .map(FragmentDecision.SetRangeBounds::new);
+        .findFirst();
   }
 
   private Optional<FragmentDecision> hotKeys(PhysicalPlan fragment) {

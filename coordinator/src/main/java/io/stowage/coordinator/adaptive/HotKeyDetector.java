@@ -1,5 +1,7 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.model.expr.Column;
@@ -29,8 +31,7 @@ record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
   private static final double HOT_SHARES = 2;
 
   /**
-   * The hot keys in the inputs of a join or an aggregate that could process their rows without
-   * moving them.
+   * The hot keys in the inputs of an operator that need not bring all their rows to one task.
    */
   Stream<HotKeySplit> at(PhysicalPlan node) {
     if (node.operator() instanceof PhysicalJoin joining) {
@@ -38,6 +39,9 @@ record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
       return Stream.of(JoinSide.values())
           .filter(side -> !join.kind().tracksMatchesOf(side.other()))
           .flatMap(side -> in(side.of(node.inputs()), join.keysOn(side)).stream());
+    }
+    if (node.operator() instanceof Window window) {
+      return SpreadWindow.needsOnlyTotals(window) || SpreadWindow.canRunInRanges(window) ? in(node.input(), window.keys()).stream() : Stream.empty();
     }
     Optional<Aggregate> aggregate =
         node.operator() instanceof StreamAggregate stream

@@ -116,6 +116,15 @@ final class MidQueryReplanner {
     }
   }
 
+  /** Gives a window the finished stage that has summarized its rows. */
+  void attach(StageExecution summary, PhysicalPlan window) {
+    JobPlan reading = ReadyFragmentFinder.replace(plan, window, WindowSummaries.reading(window, summary));
+    plan = ReadyFragmentFinder.materialize(reading, summary.plan(), summary.id(), summary.plan(), measured.keySet());
+    finished.add(summary.id());
+    measured.put(summary.id(), summary.output());
+    PlanChecker.checkPinned(plan, tables());
+  }
+
   /** Takes finished subplans as they are described, with their sizes. */
   void supply(Map<Integer, PhysicalPlan> outputs, boolean replans) {
     SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>(plan.materialized());

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.SpreadWindow;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.stowage.model.plan.Exchange;
@@ -197,7 +198,8 @@ final class NeedlessFragmentFinder {
       case PartialAggregate partial -> !partial.aggregate().keys().isEmpty();
       case Exchange _, Filter _, Project _, Sort _, Window _, Limit _, PartialLimit _, TopN _ ->
           true;
-      case PhysicalOperator _ -> false;
+      case SpreadWindow _ -> input == 0;
+ case PhysicalOperator _ -> false;
     };
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
@@ -64,7 +65,8 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
               Map.of(series.column(), series.count() * series.column().type().width()));
       case Project _, Sort _, Exchange _ -> of(node.input(), data).keeping(node.columns());
       case Window window -> window.rankLimit().isEmpty() ? of(node.input(), data) : NOTHING;
-      case PhysicalJoin joining -> preserved(joining.join(), node, data);
+      case SpreadWindow spread -> spread.step() == SpreadWindow.Step.SUMMARY ? NOTHING : of(node.input(), data);
+ case PhysicalJoin joining -> preserved(joining.join(), node, data);
       case Values _,
           Filter _,
           Expand _,

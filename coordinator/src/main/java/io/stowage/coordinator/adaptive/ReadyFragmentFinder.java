@@ -142,6 +142,10 @@ final class ReadyFragmentFinder {
                   : Optional.empty()));
       return false;
     }
+    if (free && WindowSummaries.lacksSummary(node) && !WindowSummaries.canBeReadAgain(node.input())) {
+      ready.add(new Fragment(node.input(), Optional.empty()));
+      return false;
+    }
     return free;
   }
 

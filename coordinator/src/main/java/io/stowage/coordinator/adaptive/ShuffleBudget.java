@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.taskplanning.AssignedInput;
@@ -226,7 +227,7 @@ final class ShuffleBudget {
     return stage
         .nodes()
         .filter(extras::hasNaiveTwin)
-        .flatMap(twin -> twin.inputs().stream())
+        .flatMap(twin -> NaiveShuffleMeteringPoints.naiveInputs(twin).stream())
         .mapToLong(this::provenBytes)
         .sum();
   }
@@ -248,7 +249,8 @@ final class ShuffleBudget {
         assignments.stream().filter(assignment -> assignment.inputs().containsKey(number));
     return switch (movement) {
       case ExchangeKind.Repartition _, ExchangeKind.Gather _ -> senders.output().bytes();
-      case ExchangeKind.Broadcast _ ->
+      case ExchangeKind.Broadcast _ when senders.plan().operator() instanceof SpreadWindow window && window.step() == SpreadWindow.Step.SUMMARY -> 0;
+ case ExchangeKind.Broadcast _ ->
           senders.output().bytes()
               * receivers
                   .map(assignment -> List.of(assignment.cuts(), assignment.preferred().getFirst()))

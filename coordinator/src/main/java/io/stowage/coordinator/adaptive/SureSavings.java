@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.SpreadWindow;
 import com.google.common.math.LongMath;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
@@ -122,7 +123,7 @@ final class SureSavings {
 
   private boolean runsAsPlanned(PhysicalPlan node) {
     return switch (node.operator()) {
-      case MaterializedScan _, RecursiveRows _, ResultSink _, TableWrite _ -> false;
+      case MaterializedScan _, SpreadWindow _, RecursiveRows _, ResultSink _, TableWrite _ -> false;
       case Exchange(ExchangeKind.Repartition movement) -> !movement.scheme().isOpen();
       case Exchange(ExchangeKind.Broadcast _) ->
           upperBounds.of(node).bytes()

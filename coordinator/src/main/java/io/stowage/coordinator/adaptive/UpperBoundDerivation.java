@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.SpreadWindow;
 import com.google.common.collect.Lists;
 import io.stowage.coordinator.adaptive.OutputSizeUpperBound.ColumnBound;
 import io.stowage.coordinator.adaptive.OutputSizeUpperBound.KeyRepeats;
@@ -95,7 +96,7 @@ final class UpperBoundDerivation {
               List.of(new KeyRepeats(node.columns(), 1)));
       case Filter _, Sort _, Exchange _, TopNPerGroup _, TopN _, PartialLimit _ -> of(node.input());
       case Limit limit -> of(node.input()).keeping((double) limit.count(), node.columns());
-      case Window _, PartialAggregate _ ->
+      case Window _, SpreadWindow _, PartialAggregate _ ->
           of(node.input()).keeping(OutputSizeUpperBound.UNLIMITED, node.columns());
       case Project project ->
           of(node.input())

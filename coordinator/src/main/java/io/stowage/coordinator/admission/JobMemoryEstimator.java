@@ -1,6 +1,7 @@
 package io.stowage.coordinator.admission;
 
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -87,7 +88,7 @@ public record JobMemoryEstimator(int workers) {
           MergeJoin _,
           StreamAggregate _,
           PartialAggregate _,
-          Window _,
+          Window _, SpreadWindow _,
           Limit _,
           PartialLimit _,
           UnionAll _,

@@ -68,16 +68,19 @@ public final class PlanProgress implements DispatchListener {
     }
   }
 
+  /** Records the actuals of a stage, which may have run apart from any wave. */
+  public synchronized void sideStageFinished(StageExecution stage, Map<PhysicalPlan, DataSize> measured) {
+    Iterator<OperatorActuals> inOrder = OperatorActuals.of(stage, measured).iterator();
+    stage.plan().nodes().forEachOrdered(node -> actuals.put(node, inOrder.next()));
+  }
+
   /** {@code counters} and {@code naiveBytes} are those of all the waves so far. */
   public synchronized void waveFinished(
       List<StageExecution> wave,
       Map<PhysicalPlan, DataSize> measured,
       TaskCounters counters,
       long naiveBytes) {
-    for (StageExecution stage : wave) {
-      Iterator<OperatorActuals> inOrder = OperatorActuals.of(stage, measured).iterator();
-      stage.plan().nodes().forEachOrdered(node -> actuals.put(node, inOrder.next()));
-    }
+    wave.forEach(stage -> sideStageFinished(stage, measured));
     finishedStages += wave.size();
     runningStages = 0;
     tasks = TaskProgress.NONE;

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PhysicalPlan;
@@ -20,7 +21,7 @@ public final class NaiveExchangePointFinder {
    * and unions that only prepare rows for it.
    */
   public static Stream<PhysicalPlan> of(PhysicalPlan twin) {
-    return twin.inputs().stream().flatMap(NaiveExchangePointFinder::beneath);
+    return NaiveShuffleMeteringPoints.naiveInputs(twin).stream().flatMap(NaiveExchangePointFinder::beneath);
   }
 
   public static boolean movesNothing(PhysicalPlan input) {
@@ -36,7 +37,7 @@ public final class NaiveExchangePointFinder {
             .nodes()
             .noneMatch(
                 node ->
-                    node.operator() instanceof Sort || node.operator() instanceof HashAggregate);
+                    node.operator() instanceof Sort || node.operator() instanceof SpreadWindow || node.operator() instanceof HashAggregate);
   }
 
   public static boolean isReplicated(PhysicalPlan node) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -58,6 +59,11 @@ record StageLeaf(
               items -> new AssignedInput.LocalOutputs(scan.outputId(), positions(items)));
       case Exchange(ExchangeKind movement) -> {
         MaterializedScan scan = (MaterializedScan) node.input().operator();
+        if (scan.columns().contains(SpreadWindow.RANGE)) {
+          // Like the samples for their bounds, the summaries of ranges are no shuffled rows.
+          List<Integer> all = IntStream.range(0, locations.taskOutputs(scan.outputId()).size()).boxed().toList();
+          yield new StageLeaf(node, number, List.of(), _ -> new AssignedInput.SomeSenders(scan.outputId(), all, true));
+        }
         yield movement instanceof ExchangeKind.Align
             ? new StageLeaf(
                 node,

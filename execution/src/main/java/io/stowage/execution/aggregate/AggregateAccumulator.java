@@ -109,12 +109,12 @@ public abstract sealed class AggregateAccumulator
    * Returns the intermediate states of these groups, as values of the call's {@link
    * AggregateCall#stateType}.
    */
-  Vector states(int from, int to) {
+  public Vector states(int from, int to) {
     return results(from, to);
   }
 
   /** Adds each state that is not NULL to its group. */
-  void merge(Vector states, int[] groups) {
+  public void merge(Vector states, int[] groups) {
     addRows(states, groups);
   }
 

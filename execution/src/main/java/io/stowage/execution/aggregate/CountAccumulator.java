@@ -54,7 +54,7 @@ final class CountAccumulator extends FixedWidthAccumulator {
   }
 
   @Override
-  void merge(Vector states, int[] groups) {
+  public void merge(Vector states, int[] groups) {
     long[] counts = ((LongVector) states).values();
     for (int row = 0; row < states.size(); row++) {
       cells[groups[row]] += states.isNull(row) ? 0 : counts[row];

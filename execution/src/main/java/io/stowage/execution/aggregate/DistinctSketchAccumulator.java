@@ -135,7 +135,7 @@ final class DistinctSketchAccumulator extends AggregateAccumulator {
   }
 
   @Override
-  void merge(Vector states, int[] groups) {
+  public void merge(Vector states, int[] groups) {
     TextVector packed = (TextVector) states;
     ByteBuffer bytes = ByteBuffer.wrap(packed.bytes());
     for (int row = 0; row < packed.size(); row++) {
@@ -173,7 +173,7 @@ final class DistinctSketchAccumulator extends AggregateAccumulator {
   }
 
   @Override
-  Vector states(int from, int to) {
+  public Vector states(int from, int to) {
     TextVectorBuilder out = new TextVectorBuilder(to - from);
     byte[] sparse = new byte[BUCKETS];
     for (int group = from; group < to; group++) {

@@ -104,7 +104,7 @@ abstract sealed class ExactDoubleAccumulator extends AggregateAccumulator
   }
 
   @Override
-  final Vector states(int from, int to) {
+  public final Vector states(int from, int to) {
     TextVectorBuilder states =
         new TextVectorBuilder(to - from, (long) ExactDoubleSums.PAIR_BYTES * (to - from));
     ByteBuffer state =
@@ -125,7 +125,7 @@ abstract sealed class ExactDoubleAccumulator extends AggregateAccumulator
   }
 
   @Override
-  final void merge(Vector states, int[] groups) {
+  public final void merge(Vector states, int[] groups) {
     TextVector packed = (TextVector) states;
     ByteBuffer state = ByteBuffer.wrap(packed.bytes());
     for (int row = 0; row < packed.size(); row++) {

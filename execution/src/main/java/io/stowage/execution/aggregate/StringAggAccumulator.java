@@ -71,7 +71,7 @@ final class StringAggAccumulator extends AggregateAccumulator {
   }
 
   @Override
-  void merge(Vector states, int[] groups) {
+  public void merge(Vector states, int[] groups) {
     TextVector packed = (TextVector) states;
     for (int row = 0; row < packed.size(); row++) {
       if (!packed.isNull(row)) {
@@ -116,7 +116,7 @@ final class StringAggAccumulator extends AggregateAccumulator {
   }
 
   @Override
-  Vector states(int from, int to) {
+  public Vector states(int from, int to) {
     return eachGroup(from, to, (out, group) -> out.extend(entries[group], 0, lengths[group]));
   }
 

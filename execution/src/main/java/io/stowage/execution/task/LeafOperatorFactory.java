@@ -57,6 +57,11 @@ final class LeafOperatorFactory {
     return IntStream.range(node.number(), node.end()).anyMatch(task.sources()::containsKey);
   }
 
+  /** The task's number among the partitions of its stage. */
+  int partition() {
+    return task.partition();
+  }
+
   TaskInput.Portion portion(NumberedPlanNode node) {
     return source(node, TaskInput.Portion.class);
   }

@@ -1,5 +1,13 @@
 package io.stowage.execution.task;
 
+import io.stowage.model.plan.Aggregate;
+import java.util.function.BiFunction;
+import io.stowage.execution.window.WindowAcrossRanges;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.SpreadWindow;
+import java.util.stream.IntStream;
+import io.stowage.execution.window.RangeSummaryOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.aggregate.DistinctAggregateFusion;
 import io.stowage.execution.aggregate.HashAggregateOperator;
@@ -154,7 +162,8 @@ final class OperatorTreeBuilder {
               && WindowOperator.onlyNumbersRows(window) ->
           WindowOperator.ofSingleRows(window, input(node));
       case Window window -> new WindowOperator(context, window, input(node));
-      case TopNPerGroup plan ->
+      case SpreadWindow spread -> spreadWindow(node, spread);
+ case TopNPerGroup plan ->
           node.order().isEmpty()
               ? new TopNPerGroupOperator(context, plan, input(node))
               : new FirstOfGroupOperator(plan, input(node));
@@ -253,7 +262,7 @@ final class OperatorTreeBuilder {
     return new LazyOperator(
         node.columns(),
         () -> {
-          SharedJoinBuildCache.LoadedBuild shared = shared(join, build);
+          SharedJoinBuildCache.LoadedBuild shared = shared(join, build, (_, rows) -> rows);
           return new HashJoinOperator(
               context, join, shared.side(), filtered(probe, shared::filters), keepOrder);
         });
@@ -271,7 +280,31 @@ final class OperatorTreeBuilder {
         });
   }
 
-  private SharedJoinBuildCache.LoadedBuild shared(HashJoin join, NumberedPlanNode build) {
+  private BatchOperator spreadWindow(NumberedPlanNode node, SpreadWindow spread) {
+    return switch (spread.step()) {
+      case TOTALS -> new LazyOperator(node.columns(), () -> joinedToTotals(node, spread.totals()));
+      case RANGES -> input(node);
+      case SUMMARY -> new RangeSummaryOperator(spread, leaves.partition(), input(node));
+      case ACROSS_RANGES -> new LazyOperator(node.columns(),
+          () -> WindowAcrossRanges.of(context, spread, leaves.partition(), build(node.inputs().getLast()), () -> input(node)));
+    };
+  }
+
+  /** A worker's tasks merge the states of all tasks once, and look each row's totals up. */
+  private BatchOperator joinedToTotals(NumberedPlanNode node, Aggregate totals) {
+    List<Column> renamed = new ArrayList<>(totals.columns(List.of()));
+    List<Join.Key> keys = new ArrayList<>();
+    for (Column key : totals.keys()) {
+      renamed.set(keys.size(), new Column(-1 - keys.size(), key.name(), key.type()));
+      keys.add(new Join.Key(key, renamed.get(keys.size()), true));
+    }
+    HashJoin join = new HashJoin(new Join(JoinKind.INNER, keys, Literal.TRUE, node.columns()), JoinSide.RIGHT);
+    SharedJoinBuildCache.LoadedBuild merged = shared(join, node.inputs().getLast(), (lasting, states) ->
+        ProjectOperator.picking(renamed, IntStream.range(0, renamed.size()).toArray(), new HashAggregateOperator(lasting, new HashAggregate(totals), states)));
+    return new HashJoinOperator(context, join, merged.side(), input(node), !node.order().isEmpty());
+  }
+
+  private SharedJoinBuildCache.LoadedBuild shared(HashJoin join, NumberedPlanNode build, BiFunction<TaskContext, BatchOperator, BatchOperator> prepare) {
     SharedJoinBuildCache.LoadedBuild shared =
         builds.get(
             build.number(),
@@ -282,7 +315,7 @@ final class OperatorTreeBuilder {
                       lasting,
                       join.join(),
                       join.build(),
-                      new OperatorTreeBuilder(lasting, leaves, metrics, builds).build(build))) {
+                      prepare.apply(lasting, new OperatorTreeBuilder(lasting, leaves, metrics, builds).build(build)))) {
                 return new SharedJoinBuildCache.LoadedBuild(
                     SharedJoinBuildSide.load(lasting, join, rows),
                     rows.buildFilters(),

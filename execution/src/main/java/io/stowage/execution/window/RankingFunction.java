@@ -14,9 +14,10 @@ import java.util.function.IntToLongFunction;
  */
 final class RankingFunction implements WindowFunction {
   private final WindowCall.Ranking.Kind kind;
-  private long denseRank;
+  private final WindowCarry carry;
+ private long denseRank;
 
-  RankingFunction(WindowCall.Ranking.Kind kind) {
+ RankingFunction(WindowCall.Ranking.Kind kind, WindowCarry carry) { this.carry = carry;
     this.kind = kind;
   }
 
@@ -34,12 +35,12 @@ final class RankingFunction implements WindowFunction {
   }
 
   /** NTILE: the first tiles take one row more than the others. */
-  static Vector tiles(CurrentWindowPage page, long tiles) {
+  static Vector tiles(CurrentWindowPage page, long tiles, WindowCarry carry) {
     long[] values = page.arena().longs(page.rows());
     for (int i = 0; i < page.rows(); ) {
-      long position = page.start() + i - page.partitions().startOf(i);
-      long small = partitionRows(page, i) / tiles;
-      long larger = partitionRows(page, i) % tiles;
+      long position = page.start() + i - carry.startOf(page, i);
+      long small = carry.partitionRows(page, i) / tiles;
+      long larger = carry.partitionRows(page, i) % tiles;
       boolean inLarger = position < larger * (small + 1);
       long tile = 1 + (inLarger ? position / (small + 1) : (position - larger) / small);
       long left = tile * small + Math.min(tile, larger) - position;
@@ -51,13 +52,13 @@ final class RankingFunction implements WindowFunction {
   }
 
   /** The place from 1 that a row has in the partition, given as a position and as a number. */
-  private static Vector placesOf(
+  private Vector placesOf(
       int[] positions, IntToLongFunction numbers, CurrentWindowPage page) {
     int rows = page.rows();
     int[] starts = page.partitions().starts();
-    if (starts[0] == -WindowGroupBoundaries.FAR) {
+    if (starts[0] == -WindowGroupBoundaries.FAR || carry.continuesIn(page)) {
       return LongVector.generate(
-          rows, i -> numbers.applyAsLong(i) - page.partitions().startOf(i) + 1);
+          rows, i -> numbers.applyAsLong(i) - carry.startOf(page, i) + 1);
     }
     int[] codes = page.arena().ints(rows);
     for (int i = 0; i < rows; i++) {
@@ -71,9 +72,11 @@ final class RankingFunction implements WindowFunction {
     int[] partitions = page.partitions().marks();
     int[] peers = page.peers().marks();
     long[] values = page.arena().longs(rows);
-    long most = denseRank + rows;
-    long rank = denseRank;
-    for (int i = 0; i < rows; i++) {
+    int first = page.start() == 0 ? 1 : 0;
+    long rank = first == 0 ? denseRank : carry.before().peerGroups() + 1;
+    long most = rank + rows;
+    values[0] = rank;
+    for (int i = first; i < rows; i++) {
       rank = (rank & (partitions[i] - 1L)) + peers[i];
       values[i] = rank;
     }
@@ -81,26 +84,23 @@ final class RankingFunction implements WindowFunction {
     return LongVector.bounded(values, 1, most, null, rows, page.arena());
   }
 
-  private static Vector percentRanks(CurrentWindowPage page) {
+  private Vector percentRanks(CurrentWindowPage page) {
     return DoubleVector.generate(
         page.rows(),
         i ->
-            (double) (page.peers().startOf(i) - page.partitions().startOf(i))
-                / (double) Math.max(partitionRows(page, i) - 1, 1));
+            (double) (page.peers().startOf(i) - carry.startOf(page, i))
+                / (double) Math.max(carry.partitionRows(page, i) - 1, 1));
   }
 
-  private static Vector cumulativeShares(CurrentWindowPage page) {
+  private Vector cumulativeShares(CurrentWindowPage page) {
     return DoubleVector.generate(
         page.rows(),
         i ->
             (double)
                     (page.peers().endOf(i, WindowGroupBoundaries.ALL_THE_WAY)
-                        - page.partitions().startOf(i))
-                / (double) partitionRows(page, i));
+                        - carry.startOf(page, i))
+                / (double) carry.partitionRows(page, i));
   }
 
-  private static long partitionRows(CurrentWindowPage page, int position) {
-    return page.partitions().endOf(position, WindowGroupBoundaries.ALL_THE_WAY)
-        - page.partitions().startOf(position);
-  }
+  
 }

@@ -1,5 +1,7 @@
 package io.stowage.execution.window;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.aggregate.AggregateAccumulator;
 import io.stowage.execution.aggregate.AggregateArgumentReader;
@@ -25,10 +27,12 @@ final class SlidingFrameAggregator {
   private static final int BLOCK_BITS = 10;
   private static final int BLOCK = 1 << BLOCK_BITS;
 
-  // The accumulator's groups: results, the front's rows, two totals, and then a group per block.
+  // The accumulator's groups: results, the front's rows, other tasks' rows, two totals, and then a group per block.
   private static final int RESULTS = 0;
   private static final int FRONT = RESULTS + BLOCK;
-  private static final int AFTER_FRONT = FRONT + BLOCK;
+  private static final int EARLIER_TASKS = FRONT + BLOCK;
+  private static final int LATER_TASKS = EARLIER_TASKS + 1;
+  private static final int AFTER_FRONT = LATER_TASKS + 1;
   private static final int AFTER_FOLDED = AFTER_FRONT + 1;
   private static final int BLOCKS = AFTER_FOLDED + 1;
 
@@ -40,6 +44,12 @@ final class SlidingFrameAggregator {
   private long reportedBytes;
   private final boolean isText;
   private final boolean rowsLeave;
+
+  /** A frame that starts or ends at these rows goes on in other tasks. They are -1 if none does. */
+  private final long openStart;
+
+  private final long openEnd;
+
   private final WindowColumnCursor entering;
   private final WindowColumnCursor leaving;
 
@@ -70,8 +80,7 @@ final class SlidingFrameAggregator {
   SlidingFrameAggregator(
       WindowCall.FramedAggregate call,
       WindowRowBuffer pages,
-      List<Column> columns,
-      Runnable onGrowth) {
+      List<Column> columns, WindowCarry carry, Runnable onGrowth) {
     this.onGrowth = onGrowth;
     AggregateArgumentReader argument = new AggregateArgumentReader(call.aggregate(), columns);
     this.states = AggregateAccumulator.of(call.aggregate());
@@ -81,6 +90,18 @@ final class SlidingFrameAggregator {
     this.leaving = new WindowColumnCursor(pages, argument::read);
 
     states.grow(BLOCKS);
+    Column output = call.output();
+    this.openStart = !rowsLeave && takeOver(carry.before().states().get(output), EARLIER_TASKS) ? 0 : -1;
+    this.openEnd = call.frame().end().isEmpty() && takeOver(carry.after().states().get(output), LATER_TASKS) ? carry.rows() : -1;
+  }
+
+  private boolean takeOver(@Nullable Vector others, int group) {
+    if (others != null) {
+      int[] groups = new int[others.size()];
+      Arrays.fill(groups, group);
+      states.merge(others, groups);
+    }
+    return others != null;
   }
 
   void slideTo(long from, long to) {
@@ -105,6 +126,12 @@ final class SlidingFrameAggregator {
     states.combine(result, AFTER_FRONT);
     if (low < middle) {
       states.combine(result, frontOf(low));
+    }
+    if (low == openStart) {
+      states.combine(result, EARLIER_TASKS);
+    }
+    if (high == openEnd) {
+      states.combine(result, LATER_TASKS);
     }
   }
 

@@ -22,12 +22,13 @@ final class WindowAggregateFunction implements WindowFunction {
 
   private final boolean isText;
   private final FramesWithinPage withinPage;
+ private final WindowCarry carry;
 
   WindowAggregateFunction(
       WindowFrameBounds frames,
       SlidingFrameAggregator state,
       WindowCall.FramedAggregate call,
-      List<Column> columns) {
+      List<Column> columns, WindowCarry carry) { this.carry = carry;
     this.concatenates = call.aggregate().function() == AggregateFunction.STRING_AGG;
     this.withinPage = new FramesWithinPage(call, frames, columns);
     this.frames = frames;
@@ -39,7 +40,7 @@ final class WindowAggregateFunction implements WindowFunction {
   public Values evaluate(CurrentWindowPage page) {
     frames.advance(page);
     return (first, end) ->
-        end - first == page.rows() && !isText ? ofWholePage(page) : between(first, end);
+        end - first == page.rows() && !isText && !carry.hasEdgeIn(page) ? ofWholePage(page) : between(first, end);
   }
 
   /** Leaves only the frames that reach into other pages to the accumulator, where it can. */

@@ -21,6 +21,7 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -63,6 +64,11 @@ public final class WindowOperator extends SingleInputOperator {
   private boolean endsOpen;
 
   public WindowOperator(TaskContext context, Window plan, BatchOperator input) {
+    this(context, plan, input, WindowCarry.NONE);
+  }
+
+  /** With a carry, every call must be {@linkplain SpreadWindow#isCumulative cumulative}. */
+  WindowOperator(TaskContext context, Window plan, BatchOperator input, WindowCarry carry) {
     super(input);
     this.context = context;
     this.memory = context.reserve();
@@ -90,7 +96,7 @@ public final class WindowOperator extends SingleInputOperator {
             texts.stream().flatMap(ColumnOrLiteral::columns).distinct().toList());
     this.partitions = new WindowGroupBoundaries(pages, WindowRowBuffer.BoundaryFlag.PARTITION);
     this.peers = new WindowGroupBoundaries(pages, WindowRowBuffer.BoundaryFlag.PEERS);
-    this.functions = plan.calls().stream().map(call -> function(call, plan.order())).toList();
+    this.functions = plan.calls().stream().map(call -> function(call, plan.order(), carry)).toList();
   }
 
   public static boolean onlyNumbersRows(Window plan) {
@@ -224,12 +230,12 @@ public final class WindowOperator extends SingleInputOperator {
     CloseableResource.closeAll(List.of(pages, input));
   }
 
-  private WindowFunction function(WindowCall call, List<SortKey> order) {
+  private WindowFunction function(WindowCall call, List<SortKey> order, WindowCarry carry) {
     List<Column> inputs = input.columns();
     return switch (call) {
-      case WindowCall.Ranking ranking -> new RankingFunction(ranking.kind());
+      case WindowCall.Ranking ranking -> new RankingFunction(ranking.kind(), carry);
       case WindowCall.Ntile tile ->
-          current -> WindowFunction.Values.of(RankingFunction.tiles(current, tile.tiles()));
+          current -> WindowFunction.Values.of(RankingFunction.tiles(current, tile.tiles(), carry));
       case WindowCall.LeadOrLag shift -> new LeadLagFunction(shift, pages, inputs);
       case WindowCall.NthValue nth ->
           new NthValueFunction(
@@ -237,9 +243,7 @@ public final class WindowOperator extends SingleInputOperator {
       case WindowCall.FramedAggregate framed ->
           new WindowAggregateFunction(
               new WindowFrameBounds(framed.frame(), order, pages, inputs),
-              new SlidingFrameAggregator(framed, pages, inputs, this::reserveStates),
-              framed,
-              inputs);
+              new SlidingFrameAggregator(framed, pages, inputs, carry, this::reserveStates), framed, inputs, carry);
     };
   }
 }

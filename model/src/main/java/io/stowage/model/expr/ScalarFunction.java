@@ -349,13 +349,7 @@ public enum ScalarFunction {
   /** As {@link #RANDOM}, for a UUID of version 4. */
   RANDOM_UUID,
   /** The position of its arguments in the hash space, as a BIGINT. */
-  KEY_HASH,
-
-  /**
-   * Of a number or a time, and a BIGINT near which whole values begin: a BIGINT that never falls as
-   * the value rises. It has 512 steps for each doubling of the distance between the two.
-   */
-  ORDER_BUCKET;
+  KEY_HASH;
 
   /** Whether a NULL in any argument makes the result NULL. */
   public boolean isStrict() {

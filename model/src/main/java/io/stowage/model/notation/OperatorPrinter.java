@@ -2,6 +2,7 @@ package io.stowage.model.notation;
 
 import static java.util.stream.Collectors.joining;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -106,6 +107,12 @@ final class OperatorPrinter {
       case StreamAggregate stream -> streamAggregate(stream);
       case PartialAggregate(Aggregate aggregate) -> "PartialAggregate" + columns(aggregate.keys());
       case Window window -> window(window);
+      case SpreadWindow(Window window, SpreadWindow.Step step) -> switch (step) {
+        case TOTALS -> window(window) + " from totals";
+        case ACROSS_RANGES -> window(window) + " across ranges";
+        case RANGES -> "WindowRanges" + columns(window.keys()) + orderBy(window.order());
+        case SUMMARY -> "WindowSummary" + columns(window.keys()) + orderBy(window.order());
+      };
       case TopNPerGroup top ->
           "TopNPerGroup" + columns(top.keys()) + orderBy(top.order()) + rankLimit(top.limit());
       case Limit limit -> limit(limit);

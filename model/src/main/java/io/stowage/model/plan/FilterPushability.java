@@ -30,7 +30,7 @@ public enum FilterPushability {
           RecursiveRows _,
           UnionAll _ ->
           CLOSED;
-      case Limit _, TopN _, PartialLimit _, ResultSink _, TableWrite _, DeletionVectorWrite _ ->
+      case SpreadWindow _, Limit _, TopN _, PartialLimit _, ResultSink _, TableWrite _, DeletionVectorWrite _ ->
           CLOSED;
     };
   }

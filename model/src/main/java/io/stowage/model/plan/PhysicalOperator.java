@@ -15,7 +15,7 @@ public sealed interface PhysicalOperator extends Operator
         HashAggregate,
         StreamAggregate,
         PartialAggregate,
-        Window,
+        Window, SpreadWindow,
         TopNPerGroup,
         Limit,
         TopN,

@@ -1,5 +1,7 @@
 package io.stowage.model.stage;
 
+import java.util.List;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -40,7 +42,8 @@ public final class NaiveShuffleMeteringPoints {
   public static boolean hasNaiveTwin(PhysicalOperator operator) {
     return switch (operator) {
       case HashJoin _, MergeJoin _, HashAggregate _, StreamAggregate _, Window _, Limit _ -> true;
-      case ResultSink result -> !result.order().isEmpty();
+      case SpreadWindow spread -> spread.step() == SpreadWindow.Step.TOTALS || spread.step() == SpreadWindow.Step.RANGES;
+ case ResultSink result -> !result.order().isEmpty();
       case DeletionVectorWrite _ -> true;
       case TableWrite sink ->
           sink.write().partitioning().isPresent() || sink.write().globallyOrdered();
@@ -59,9 +62,14 @@ public final class NaiveShuffleMeteringPoints {
     };
   }
 
+  /** The inputs of an operator that its naive twin has too: all but the summary of a window. */
+  public static List<PhysicalPlan> naiveInputs(PhysicalPlan twin) {
+    return twin.operator() instanceof SpreadWindow ? List.of(twin.input()) : twin.inputs();
+  }
+
   /** The nodes whose rows the naive plan moves for an operator that has a naive twin. */
   public static Stream<PhysicalPlan> movedInputs(PhysicalPlan twin) {
-    return twin.inputs().stream()
+    return naiveInputs(twin).stream()
         .flatMap(
             input ->
                 onlyPrepares(input.operator()) || input.operator() instanceof Exchange

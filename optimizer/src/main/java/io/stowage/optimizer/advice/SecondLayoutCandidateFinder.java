@@ -1,5 +1,6 @@
 package io.stowage.optimizer.advice;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -247,7 +248,7 @@ public final class SecondLayoutCandidateFinder {
       case Exchange _,
           HashAggregate _,
           StreamAggregate _,
-          Window _,
+          Window _, SpreadWindow _,
           Limit _,
           TopN _,
           PartialLimit _,

@@ -1,5 +1,7 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.property.Distribution;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -56,6 +58,47 @@ final class AggregateAndWindowVerifier {
     input.require(
         input.implies(input.order(), keys, window.order()),
         () -> "each group sorted by " + PlanPrinter.bare().order(window.order()));
+    return withCalls(window, input);
+  }
+
+  /** A step of a window that many tasks share. Its summary is absent until its rows are there. */
+  static VerifiedOperatorProperties spread(SpreadWindow spread, List<VerifiedOperatorProperties> inputs) {
+    Window window = spread.window();
+    VerifiedOperatorProperties input = inputs.getFirst();
+    input.requireOneCopy();
+    input.requireReadable(window.keys());
+    input.requireSortable(window.order());
+    PlanRejection.require(window.rankLimit().isEmpty(), "it has a limit on ranks");
+    PlanRejection.require(
+        inputs.size() == 1 || (inputs.size() == 2 && spread.readsSummary() && inputs.getLast().isReplicated()
+            && inputs.getLast().columns().equals(spread.summarizer().columns(List.of()))),
+        "its second input is not its summary");
+    if (spread.step() == SpreadWindow.Step.TOTALS) {
+      PlanRejection.require(window.calls().stream().allMatch(AggregateAndWindowVerifier::seesWholePartition), "it needs more than totals");
+      return withCalls(window, input);
+    }
+    PlanRejection.require(SpreadWindow.canRunInRanges(window), "a function may need any number of another range's rows");
+    input.requireSortedBy(spread.rowOrder());
+    input.require(SinkOperatorVerifier.areRangesInOrder(spread.rangeOrder(), input)
+            && input.keepsTogether(spread.rangeOrder().stream().map(SortKey::column).toList()),
+        () -> "ranges of " + PlanPrinter.bare().order(spread.rangeOrder()));
+    return switch (spread.step()) {
+      case SUMMARY -> {
+        VerifiedFacts facts = new VerifiedFacts(input.facts().variables());
+        yield new VerifiedOperatorProperties(spread.columns(List.of()), facts, Distribution.SCATTERED, List.of());
+      }
+      // An operator above that relied on the ranges could have them cut into other tasks.
+      case ACROSS_RANGES -> withCalls(window, input).delivering(Distribution.SCATTERED, input.order());
+      case RANGES, TOTALS -> input;
+    };
+  }
+
+  private static boolean seesWholePartition(WindowCall call) {
+    return call instanceof WindowCall.FramedAggregate framed && framed.frame().start().isEmpty() && framed.frame().end().isEmpty();
+  }
+
+  private static VerifiedOperatorProperties withCalls(Window window, VerifiedOperatorProperties input) {
+    List<Column> keys = window.keys();
     VerifiedFacts facts = input.facts().copy();
     for (WindowCall call : window.calls()) {
       input.requireReadable(call.inputs().toList());

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.Limit;
@@ -59,6 +60,11 @@ final class OperatorPositionVerifier {
             || operator instanceof UnionAll;
     boolean prepares =
         inBetween || operator instanceof Exchange || NaiveShuffleMeteringPoints.shrinks(operator);
+    if (operator instanceof SpreadWindow spread && spread.readsSummary()) {
+      check(node.input(), Optional.of(operator), false);
+      node.inputs().stream().skip(1).forEach(summary -> check(summary, Optional.of(operator), true));
+      return;
+    }
     for (PhysicalPlan input : node.inputs()) {
       check(
           input,

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -135,7 +136,8 @@ final class PlanVerificationPass {
           AggregateAndWindowVerifier.streamed(aggregate, only(inputs));
       case PartialAggregate partial -> AggregateAndWindowVerifier.partial(partial, only(inputs));
       case Window window -> AggregateAndWindowVerifier.window(window, only(inputs));
-      case TopNPerGroup top -> SortAndLimitVerifier.topPerGroup(top, only(inputs), claim);
+      case SpreadWindow spread -> AggregateAndWindowVerifier.spread(spread, inputs);
+ case TopNPerGroup top -> SortAndLimitVerifier.topPerGroup(top, only(inputs), claim);
       case Limit limit -> SortAndLimitVerifier.limit(limit, only(inputs));
       case TopN top -> SortAndLimitVerifier.top(top, only(inputs));
       case PartialLimit _ -> SortAndLimitVerifier.firstRows(only(inputs));

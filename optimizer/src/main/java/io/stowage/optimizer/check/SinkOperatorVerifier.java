@@ -114,7 +114,7 @@ final class SinkOperatorVerifier {
    * Whether the range partitions follow the order. The range keys may be a prefix of the order,
    * since equal keys share a task, or may extend it.
    */
-  private static boolean areRangesInOrder(List<SortKey> order, VerifiedOperatorProperties input) {
+  static boolean areRangesInOrder(List<SortKey> order, VerifiedOperatorProperties input) {
     if (!(input.distribution() instanceof Distribution.Partitioned partitioned)
         || !(partitioned.scheme().routing()
             instanceof Routing.Range(_, List<SortDirection> directions))

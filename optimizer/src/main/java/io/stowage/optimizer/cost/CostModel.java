@@ -173,6 +173,11 @@ public final class CostModel {
     return commonCuts.computeIfAbsent(List.of(a, b), _ -> b.refines(a) ? b : a.cutAt(b.bounds()));
   }
 
+  /** Whether this many bytes are worth so many partitions of an exchange. */
+  public boolean fills(double bytes, int partitions) {
+    return bytes >= (double) partitions * widths.bytesPerPartition();
+  }
+
   /** The number of range partitions in which to sort this many bytes. */
   public int ranges(double bytes) {
     return widths.forRanges(bytes, groupFor(bytes).width(cluster.widths().clusterSlices()));

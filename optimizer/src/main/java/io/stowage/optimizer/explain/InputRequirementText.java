@@ -1,5 +1,6 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.notation.PlanPrinter;
@@ -66,6 +67,9 @@ record InputRequirementText(String distribution, Optional<String> order) {
               new InputRequirementText(
                   phrases.together("the window", window.keys()),
                   phrases.grouped("the window", window.keys(), window.order()));
+          case SpreadWindow spread -> spread.step() == SpreadWindow.Step.RANGES
+              ? new InputRequirementText("the window needs ranges of (%s)".formatted(printer.order(spread.rangeOrder())), phrases.sorted("the window", spread.rangeOrder()))
+              : spread.step() == SpreadWindow.Step.TOTALS ? new InputRequirementText("the window needs the totals of all tasks", Optional.empty()) : null;
           case Limit limit ->
               new InputRequirementText(
                   phrases.together("the limit", List.of()),

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -85,7 +86,7 @@ final class PropertyOriginTracer {
           HashAggregate _,
           StreamAggregate _,
           PartialAggregate _,
-          Window _,
+          Window _, SpreadWindow _,
           TopNPerGroup _,
           Limit _,
           TopN _,
@@ -118,7 +119,7 @@ final class PropertyOriginTracer {
           HashAggregate _,
           StreamAggregate _,
           PartialAggregate _,
-          Window _,
+          Window _, SpreadWindow _,
           TopNPerGroup _,
           Limit _,
           PartialLimit _,

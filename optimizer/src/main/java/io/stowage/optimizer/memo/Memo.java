@@ -1,5 +1,7 @@
 package io.stowage.optimizer.memo;
 
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -88,7 +90,7 @@ public final class Memo {
     materialized.put(id, output);
     if (output instanceof MaterializedSubplan.Planned planned) {
       fingerprint.add(
-          planned.plan().operator().getClass(),
+          planned.plan().operator().getClass(), planned.plan().operator() instanceof SpreadWindow window ? window.step().ordinal() : -1,
           planned.plan().distribution() instanceof Distribution.Partitioned spread
               && spread.nullsTogether());
     }
@@ -98,6 +100,11 @@ public final class Memo {
     return Objects.requireNonNull(
         materialized.get(scan.outputId()),
         () -> "the memo has no materialized output " + scan.outputId());
+  }
+
+  /** The physical plan of a materialized output, if it has one. */
+  public Optional<PhysicalPlan> plannedOutput(int id) {
+    return materialized.get(id) instanceof MaterializedSubplan.Planned planned ? Optional.of(planned.plan()) : Optional.empty();
   }
 
   /** The group of a plan whose joins stay as they are. */

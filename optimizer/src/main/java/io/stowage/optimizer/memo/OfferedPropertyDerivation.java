@@ -1,5 +1,6 @@
 package io.stowage.optimizer.memo;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
@@ -138,13 +139,14 @@ public final class OfferedPropertyDerivation {
   }
 
   static OfferedProperties window(Window window, MemoGroup input, CostModel costs) {
-    return new OfferedProperties(
+    OfferedProperties whole = new OfferedProperties(
         clusterings(input, window.keys(), input.estimate().bytes(), costs),
         Stream.concat(input.offers().orders().stream(), Stream.of(List.<SortKey>of()))
             .map(order -> orderFor(window, order, input))
             .toList(),
         input.offers().single() || window.keys().isEmpty(),
         false);
+    return SpreadWindow.needsOnlyTotals(window) ? whole.plus(input.offers()) : whole;
   }
 
   /** The given order if it serves the window, or else the nearest one that does. */

@@ -44,7 +44,7 @@ final class GlobalOrderRule {
         OptimizationGoal.moving(
             input,
             new RequiredProperties(
-                sampled(order, input.estimate().bytes(), costs, policy), order)));
+                closed(sampled(order, input.estimate().bytes(), costs), policy), order)));
     return goals;
   }
 
@@ -63,8 +63,12 @@ final class GlobalOrderRule {
     return matcher.implies(order, ranges) || matcher.implies(ranges, order);
   }
 
-  private static RequiredDistribution sampled(
-      List<SortKey> order, double bytes, CostModel costs, ImplementationRulePolicy policy) {
+  private static RequiredDistribution closed(RequiredDistribution wanted, ImplementationRulePolicy policy) {
+    return wanted instanceof RequiredDistribution.Routed routed ? new RequiredDistribution.Routed(policy.closed(routed.scheme()), routed.keys(), true) : wanted;
+  }
+
+  /** Ranges of an order whose bounds are still to be sampled, or one task if the rows are few. */
+  static RequiredDistribution sampled(List<SortKey> order, double bytes, CostModel costs) {
     int partitions = costs.ranges(bytes);
     if (order.isEmpty() || partitions == 1) {
       return RequiredDistribution.SINGLE;
@@ -75,6 +79,6 @@ final class GlobalOrderRule {
             keys.stream().map(ColumnOrLiteral::type).toList(),
             order.stream().map(SortKey::direction).toList());
     return new RequiredDistribution.Routed(
-        policy.closed(Scheme.open(routing, partitions).in(costs.groupFor(bytes))), keys, true);
+        Scheme.open(routing, partitions).in(costs.groupFor(bytes)), keys, true);
   }
 }

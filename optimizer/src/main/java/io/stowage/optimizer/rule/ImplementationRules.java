@@ -51,7 +51,7 @@ public final class ImplementationRules implements AlternativeGenerator {
     storedJoins = memo.storedJoinReads();
     joins = new JoinImplementationRule(memo.costs(), secondLayouts, policy);
     aggregates = new AggregateImplementationRule(memo, enforcers, policy);
-    windows = new WindowImplementationRule(memo.costs(), enforcers, policy);
+    windows = new WindowImplementationRule(memo, enforcers, policy);
     limits = new LimitImplementationRule(memo.costs(), enforcers);
     sinks = new SinkImplementationRules(memo, policy);
   }

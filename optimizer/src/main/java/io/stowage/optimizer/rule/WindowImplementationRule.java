@@ -1,5 +1,7 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.optimizer.property.OfferedPartitioning;
+import io.stowage.optimizer.memo.Memo;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
@@ -29,25 +31,30 @@ import java.util.stream.Stream;
  */
 final class WindowImplementationRule {
   private final CostModel costs;
+ private final SpreadWindowRule spread;
   private final SortAndExchangeEnforcers enforcers;
   private final ImplementationRulePolicy policy;
 
   WindowImplementationRule(
-      CostModel costs, SortAndExchangeEnforcers enforcers, ImplementationRulePolicy policy) {
-    this.costs = costs;
+      Memo memo, SortAndExchangeEnforcers enforcers, ImplementationRulePolicy policy) { this.costs = memo.costs(); this.spread = new SpreadWindowRule(memo, enforcers, policy);
     this.enforcers = enforcers;
     this.policy = policy;
   }
 
   List<PlanAlternative> alternatives(OptimizationGoal goal, Window window, MemoGroup input) {
-    if (goal.distribution() instanceof RequiredDistribution.Any) {
-      return RequirementPushdown.withConcreteDistributions(
-          goal,
-          OfferedPropertyDerivation.clusterings(
-              input, window.keys(), input.estimate().bytes(), costs),
-          policy);
+    List<PlanAlternative> shared = spread.alternatives(goal, window, input);
+    if (spread.hasRanges(input)) {
+      return shared;
     }
-    List<PlanAlternative> alternatives = new ArrayList<>();
+    if (goal.distribution() instanceof RequiredDistribution.Any) {
+      List<OfferedPartitioning> routings = OfferedPropertyDerivation.clusterings(input, window.keys(), input.estimate().bytes(), costs);
+      // A large partition is never moved to one task, if many can share it.
+      boolean staysWhole = shared.isEmpty() || !spread.hasLargePartition(window, input) || input.offers().single() || routings.size() > 1;
+      return staysWhole
+          ? Stream.concat(RequirementPushdown.withConcreteDistributions(goal, routings, policy).stream(), shared.stream()).toList()
+          : shared;
+    }
+    List<PlanAlternative> alternatives = new ArrayList<>(shared);
     Set<List<SortKey>> orders = orders(goal, window, input);
     for (RequiredDistribution distribution :
         RequirementPushdown.clustering(goal, input, window.keys())) {

@@ -4,6 +4,7 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -86,6 +87,7 @@ final class PlanDecoder {
               terms.columns(message.getStreamAggregate().getSegmentList()));
       case PARTIAL_AGGREGATE -> new PartialAggregate(aggregate(message.getPartialAggregate()));
       case WINDOW -> window(message.getWindow());
+      case SPREAD_WINDOW -> new SpreadWindow(window(message.getSpreadWindow().getWindow()), SpreadWindow.Step.valueOf(message.getSpreadWindow().getStep()));
       case TOP_N_PER_GROUP -> {
         Window window = window(message.getTopNPerGroup());
         yield new TopNPerGroup(

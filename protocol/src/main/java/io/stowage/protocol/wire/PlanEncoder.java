@@ -2,6 +2,7 @@ package io.stowage.protocol.wire;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
@@ -116,6 +117,7 @@ final class PlanEncoder {
       case PartialAggregate(Aggregate aggregate) ->
           message.setPartialAggregate(aggregate(aggregate));
       case Window window -> message.setWindow(window(window));
+      case SpreadWindow spread -> message.setSpreadWindow(PlanProto.SpreadWindow.newBuilder().setWindow(window(spread.window())).setStep(spread.step().name()));
       case TopNPerGroup top ->
           message.setTopNPerGroup(
               window(new Window(top.keys(), top.order(), List.of(), Optional.of(top.limit()))));

@@ -11,7 +11,7 @@ import java.util.SequencedMap;
 /** Generates window functions whose results do not depend on how ties are resolved. */
 record WindowOperatorGenerator(SeededRandom random, ScalarExpressionGenerator scalars) {
   GeneratedRelation over(GeneratedRelation input) {
-    List<GeneratedColumn> keys = random.percent(12) ? List.of() : input.keys(random);
+    List<GeneratedColumn> keys = random.percent(30) ? List.of() : input.keys(random);
     List<GeneratedSortKey> order = input.order(random);
     LayoutKeyHints keyHints =
         new LayoutKeyHints(
@@ -41,11 +41,13 @@ record WindowOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
   private ScalarExpressionGenerator.TypedExpression peerCall(
       GeneratedRelation input, List<GeneratedColumn> keys, List<GeneratedSortKey> order) {
     GeneratedColumn argument = random.among(input.columns());
-    return switch (random.between(0, 4)) {
+    return switch (random.between(0, 6)) {
       case 0, 1 ->
           new ScalarExpressionGenerator.TypedExpression(
               random.oneOf("rank()", "dense_rank()") + window(keys, order, ""), TypeFamily.WHOLE);
-      case 2 -> scalars.aggregate(argument, false, window(keys, List.of(), ""));
+      case 2, 5 -> scalars.aggregate(argument, false, window(keys, List.of(), ""));
+      case 6 -> new ScalarExpressionGenerator.TypedExpression(
+          "CAST(floor(%s%s * 64) AS BIGINT)".formatted(random.oneOf("percent_rank()", "cume_dist()"), window(keys, order, "")), TypeFamily.WHOLE);
       case 3 -> scalars.aggregate(argument, false, window(keys, order, ""));
       default -> {
         boolean offsets =
@@ -97,7 +99,7 @@ record WindowOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
                     "UNBOUNDED PRECEDING AND CURRENT ROW",
                     "2 PRECEDING AND 1 FOLLOWING",
                     "3 PRECEDING AND 1 PRECEDING",
-                    "1 FOLLOWING AND UNBOUNDED FOLLOWING"));
+                    "CURRENT ROW AND UNBOUNDED FOLLOWING", "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING", "UNBOUNDED PRECEDING AND 2 PRECEDING", "1 FOLLOWING AND UNBOUNDED FOLLOWING"));
     return switch (random.between(0, 6)) {
       case 0, 1, 2 ->
           new ScalarExpressionGenerator.TypedExpression("row_number()" + plain, TypeFamily.WHOLE);

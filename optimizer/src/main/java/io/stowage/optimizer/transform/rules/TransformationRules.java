@@ -20,7 +20,7 @@ public final class TransformationRules {
           new DeduplicateSemiJoinInput(),
           new ReduceBySemiJoin(),
           new SplitGroupingSets(),
-          new SplitLargeWindow(),
+          
           new SetOperationAsJoin(),
           new SplitJoinOnOr(),
           new SpreadKeylessJoin());

@@ -3,6 +3,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](../promise-check.md) records the runs that look for more.
 
 ## Found at 04b6a0b5 or since
+- [`plan-uncounted-join-shuffles-more-than-naive`](plan-uncounted-join-shuffles-more-than-naive.md). A wrong estimate of a billion pairs lifted the byte bound.
 - [`clients-dbt-never-refreshes-indexed-view`](clients-dbt-never-refreshes-indexed-view.md). dbt never refreshed a materialized view that had an index.
 - [`external-folders-that-are-not-their-rows`](external-folders-that-are-not-their-rows.md). Folders of Iceberg, unfinished outputs, second downloads and Spark's instants gave wrong rows.
 - [`ordinary-installations`](ordinary-installations.md). A temporary folder without execution, a proxy and psql 18 each stopped work.

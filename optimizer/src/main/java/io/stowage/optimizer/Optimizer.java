@@ -104,8 +104,7 @@ public final class Optimizer {
       chosen = first.logicalPlanOf(outcome);
       if (first.transformations().isEmpty()
           && first.storedJoinsIn(chosen).isEmpty()
-          && !mayMissPlainOrder(first, draft)) {
-        return checked(query, outcome, List.of(), budget);
+          && !mayMissPlainOrder(first, draft) && first.withFolds(chosen).isEmpty()) { return checked(query, outcome, List.of(), budget);
       }
     } else {
       chosen = first.chooseSharedLayouts(true);
@@ -114,6 +113,9 @@ public final class Optimizer {
       return withoutTransformations().cheapestPlan(query);
     }
     chosen = first.withRereadSubplansShared(settleStoredJoins(chosen, first.storedJoinsIn(chosen)));
+    if (settings.planner() != PlannerMode.NAIVE) {
+      chosen = first.withFolds(chosen).orElse(chosen);
+    }
     return checked(
         query,
         withJoinsAsWritten(chosen, settings, RuntimeFeedback.NONE, budget),

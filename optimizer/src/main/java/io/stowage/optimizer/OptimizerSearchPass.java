@@ -1,5 +1,9 @@
 package io.stowage.optimizer;
 
+import io.stowage.optimizer.transform.TransformationMode;
+import io.stowage.model.plan.Join;
+import io.stowage.optimizer.fold.FoldPlacement;
+import io.stowage.optimizer.fold.JoinFolding;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
@@ -100,7 +104,7 @@ final class OptimizerSearchPass {
                     .collect(Collectors.toSet()),
                 draft.declaredSlices(),
                 draft.root().operator() instanceof LogicalWrite,
-                draft.root().operator() instanceof LogicalWrite write && write.avoidsExchange()));
+                draft.root().operator() instanceof LogicalWrite write && write.avoidsExchange(), settings.transformations() == TransformationMode.ALWAYS));
   }
 
   /**
@@ -160,7 +164,7 @@ final class OptimizerSearchPass {
         MemoGroup group = memo.addAsWritten(entry.getValue());
         CostedPlan shared =
             best(group, draft.preferredLayouts().getOrDefault(id, RequiredProperties.NOTHING));
-        plan = shared.plan();
+        plan = FoldPlacement.apply(shared.plan());
         memo.registerMaterialized(
             id, new MaterializedSubplan.Planned(group, plan, group.estimate()));
         cost += shared.cost();
@@ -171,7 +175,7 @@ final class OptimizerSearchPass {
         best(
             reorder ? explorer.add(draft.root()) : memo.addAsWritten(draft.root()),
             RequiredProperties.NOTHING);
-    return new Outcome(new JobPlan(materialized, root.plan()), cost + root.cost());
+    return new Outcome(new JobPlan(materialized, FoldPlacement.apply(root.plan())), cost + root.cost());
   }
 
   /** The names of the transformation rules whose proposals this pass has chosen so far. */
@@ -195,6 +199,15 @@ final class OptimizerSearchPass {
     chosen.materialized().forEach((id, plan) -> shared.put(id, reread.share(plan, shared)));
     LogicalPlan root = reread.share(chosen.root(), shared);
     return new DraftJobPlan(shared, root, chosen.finished(), chosen.preferredLayouts());
+  }
+
+  /** The chosen plan with its many-to-many joins folded, if it has any that can be. */
+  Optional<DraftJobPlan> withFolds(DraftJobPlan chosen) {
+    JoinFolding folding = new JoinFolding(memo, chosen.materialized());
+    SequencedMap<Integer, LogicalPlan> shared = new LinkedHashMap<>(chosen.materialized());
+    shared.replaceAll((_, plan) -> folding.apply(plan));
+    return Optional.of(new DraftJobPlan(shared, folding.apply(chosen.root()), chosen.finished(), chosen.preferredLayouts()))
+        .filter(folded -> folded.nodes().anyMatch(node -> node.operator() instanceof Join join && !join.folds().isEmpty()));
   }
 
   /** For each read of a stored join that this pass has chosen, the join that it replaces. */

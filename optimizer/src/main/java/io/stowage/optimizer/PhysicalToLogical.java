@@ -1,5 +1,6 @@
 package io.stowage.optimizer;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
@@ -46,7 +47,7 @@ final class PhysicalToLogical {
           case SpreadWindow spread -> spread.readsSummary() ? Optional.of(spread.window()) : Optional.empty();
  case TableWrite table -> Optional.of(table.write());
           case LogicalOperator both -> Optional.of(both);
-          case Exchange _, Sort _, PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _ ->
+          case Exchange _, Sort _, PartialAggregate _, Fold _, TopNPerGroup _, TopN _, PartialLimit _ ->
               Optional.empty();
         };
     return operator.map(logical -> new LogicalPlan(logical, inputs)).orElseGet(inputs::getFirst);

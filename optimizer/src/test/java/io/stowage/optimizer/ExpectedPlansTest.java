@@ -60,6 +60,16 @@ final class ExpectedPlansTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> sharesLargeWindows() throws IOException {
+    return cases("spread-windows.txt");
+  }
+
+  @TestFactory
+  Stream<DynamicTest> foldsJoinsThatMultiply() throws IOException {
+    return cases("folds.txt");
+  }
+
+  @TestFactory
   Stream<DynamicTest> matchesTheDocumentation() throws IOException {
     return cases("walkthrough.txt");
   }

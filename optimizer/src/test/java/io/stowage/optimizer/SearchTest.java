@@ -49,12 +49,20 @@ final class SearchTest {
           PlannerTestTables.optimizer(
                   OptimizerSettings.DEFAULT.withBudget(Long.MAX_VALUE).with(TransformationMode.OFF))
               .plan(query);
+      if (pruned.plan().nodes().flatMap(node -> node.columns().stream()).anyMatch(SearchTest::countsRepeats)) {
+        // Its counts are added after the search, and cost a little.
+        continue;
+      }
       Exhaustive exhaustive = new Exhaustive(query);
       assertThat(pruned.cost()).as(sql).isCloseTo(exhaustive.cost(), withinPercentage(1e-9));
       tried += pruned.alternativesTried();
       visited += exhaustive.alternatives;
     }
     assertThat(tried).as("recipes tried, against all").isLessThan(visited / 10);
+  }
+
+  private static boolean countsRepeats(Column column) {
+    return column.name().equals("repeats");
   }
 
   @Test
@@ -153,7 +161,7 @@ final class SearchTest {
     return PhysicalToLogical.of(checked.plain().orElse(checked).plan().root())
         .nodes()
         .filter(node -> node.operator() instanceof Join)
-        .map(node -> Set.copyOf(node.columns()))
+        .map(node -> node.columns().stream().filter(column -> !countsRepeats(column)).collect(Collectors.toSet()))
         .collect(Collectors.toSet());
   }
 
@@ -185,6 +193,7 @@ final class SearchTest {
                   true,
                   Set.of(),
                   Optional.empty(),
+                  false,
                   false,
                   false));
     }

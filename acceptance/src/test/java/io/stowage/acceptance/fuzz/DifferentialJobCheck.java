@@ -1,5 +1,6 @@
 package io.stowage.acceptance.fuzz;
 
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.ByteBoundVerifier;
 import io.stowage.acceptance.fuzz.check.DeliveredPropertyVerifier;
 import io.stowage.acceptance.fuzz.check.DuckDbTestOracle;
@@ -58,9 +59,9 @@ record DifferentialJobCheck(
   private void runTransformed(
       LogicalQuery query, JobRunConditions conditions, FuzzJobOutcome plainNaive)
       throws InterruptedException {
-    List<String> rules =
-        new TestbedJobRunner(testbed).checkedPlan(query, conditions).transformations();
-    if (!rules.isEmpty()) {
+    CheckedPlan forced = new TestbedJobRunner(testbed).checkedPlan(query, conditions);
+    List<String> rules = forced.transformations();
+    if (!rules.isEmpty() || forced.plan().nodes().anyMatch(node -> node.operator() instanceof SpreadWindow)) {
       OptimizerSettings naive = conditions.settings().with(PlannerMode.NAIVE);
       FuzzJobOutcome bound = run(query, conditions.with(naive, Optional.empty()), Optional.empty());
       run(query, conditions, Optional.of(bound));

@@ -2,6 +2,7 @@ package io.stowage.acceptance.fuzz;
 
 import static java.util.stream.Collectors.joining;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationDetector;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
@@ -42,6 +43,8 @@ final class FuzzCoverageCounts {
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";
   static final String FULL_JOINS_ROUTED = "plans with a full join routed by either side";
   static final String FULL_JOINS_SORTED = "plans with a full join sorted by either side";
+  static final String FOLDS_WITH_EXTREMES = "plans that fold extremes";
+  static final String FOLDS_WITH_COUNTS = "plans that fold and count";
   static final String GAVE_WAY = "transformed plans that gave way";
   static final String GAVE_WAY_LATE = "transformed plans that gave way after moving rows";
 
@@ -110,6 +113,8 @@ final class FuzzCoverageCounts {
     outcome.run().plan().nodes()
         .flatMap(node -> node.operator() instanceof SpreadWindow spread ? Stream.of(spread.step()) : Stream.empty())
         .distinct().forEach(step -> add(nameOf(step), true));
+    add(FOLDS_WITH_EXTREMES, outcome.run().plan().nodes().anyMatch(node -> node.operator() instanceof Fold fold && !fold.extremes().isEmpty()));
+    add(FOLDS_WITH_COUNTS, outcome.run().plan().nodes().anyMatch(node -> node.operator() instanceof Fold fold && fold.repeats().isPresent()));
     add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
     add(
         STORED_JOINS_READ,

@@ -28,7 +28,7 @@ class LayoutFuzzTest {
                 FuzzCoverageCounts.TASKS_REPEATED,
                 FuzzCoverageCounts.NEW_ATTEMPTS,
                 FuzzCoverageCounts.DEPENDENT_KEYS,
-                FuzzCoverageCounts.PICKED_ROWS,
+                FuzzCoverageCounts.PICKED_ROWS, FuzzCoverageCounts.FOLDS_WITH_EXTREMES, FuzzCoverageCounts.FOLDS_WITH_COUNTS,
                 FuzzCoverageCounts.FULL_JOINS_ROUTED,
                 FuzzCoverageCounts.FULL_JOINS_SORTED,
                 FuzzCoverageCounts.GAVE_WAY,

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.Window;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -56,7 +57,7 @@ record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
   }
 
   private Optional<HotKeySplit> in(PhysicalPlan input, List<Column> operatorKeys) {
-    if (input.operator() instanceof Sort) {
+    if (input.operator() instanceof Sort || input.operator() instanceof Fold) {
       return in(input.input(), operatorKeys);
     }
     if (HotKeySplit.unitesPartsOfLayout(input)) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
@@ -71,7 +72,7 @@ record InPlaceRowCounter(
         .allMatch(
             node ->
                 switch (node.operator()) {
-                  case TableScan _, Filter _, Project _, Sort _, Exchange _ -> true;
+                  case TableScan _, Filter _, Project _, Sort _, Exchange _, Fold _ -> true;
                   case PhysicalJoin joining -> !joining.join().kind().isFilter();
                   case PhysicalOperator _ -> false;
                 });
@@ -113,7 +114,7 @@ record InPlaceRowCounter(
   private static PhysicalPlan withoutExchanges(PhysicalPlan node) {
     List<PhysicalPlan> inputs =
         node.inputs().stream().map(InPlaceRowCounter::withoutExchanges).toList();
-    if (node.operator() instanceof Exchange || node.operator() instanceof Sort) {
+    if (node.operator() instanceof Exchange || node.operator() instanceof Sort || node.operator() instanceof Fold) {
       return inputs.getFirst();
     }
     return new PhysicalPlan(

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
@@ -157,7 +158,7 @@ final class NeedlessFragmentFinder {
   /**
    * Whether this is a join that is expected to return billions of rows, and far more than so many.
    */
-  static boolean hasVeryManyPairs(PhysicalPlan node, long compared) {
+  private static boolean hasVeryManyPairs(PhysicalPlan node, long compared) {
     long rows = node.estimate().rows();
     return node.operator() instanceof PhysicalJoin
         && rows >= COSTLY_ROWS
@@ -196,7 +197,7 @@ final class NeedlessFragmentFinder {
       case HashAggregate hash -> !hash.aggregate().keys().isEmpty();
       case StreamAggregate stream -> !stream.aggregate().keys().isEmpty();
       case PartialAggregate partial -> !partial.aggregate().keys().isEmpty();
-      case Exchange _, Filter _, Project _, Sort _, Window _, Limit _, PartialLimit _, TopN _ ->
+      case Exchange _, Fold _, Filter _, Project _, Sort _, Window _, Limit _, PartialLimit _, TopN _ ->
           true;
       case SpreadWindow _ -> input == 0;
  case PhysicalOperator _ -> false;

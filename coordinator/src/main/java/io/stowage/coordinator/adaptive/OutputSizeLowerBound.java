@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.model.expr.Column;
@@ -74,7 +75,7 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
           UnionAll _,
           HashAggregate _,
           StreamAggregate _,
-          PartialAggregate _,
+          PartialAggregate _, Fold _,
           TopNPerGroup _,
           Limit _,
           TopN _,

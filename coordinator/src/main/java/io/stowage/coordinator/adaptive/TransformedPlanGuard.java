@@ -61,7 +61,7 @@ final class TransformedPlanGuard {
   private static final int MOST_SKEW = 64;
 
   private static final int LEAST_GROWTH = 2;
-  private static final int ESTIMATE_MARGIN = 2;
+  
 
   private final JobPlan plain;
   private final AttemptDataTracker data;
@@ -78,8 +78,7 @@ final class TransformedPlanGuard {
   private long spareBytes;
   private boolean isSureToFinish;
 
-  /** Whether the plan runs on without a proof, because the plain one might take hours. */
-  private boolean isExempt;
+  
 
   TransformedPlanGuard(
       JobPlan plain, AttemptDataTracker data, TaskPlacement placement, InPlaceRowCounter counter) {
@@ -131,7 +130,7 @@ final class TransformedPlanGuard {
       throws InterruptedException {
     boolean isAllowed;
     if (isSureToFinish
-        && !isExempt
+        
         && launch
             .stage()
             .nodes()
@@ -141,37 +140,10 @@ final class TransformedPlanGuard {
       isAllowed = allows(bytes, 0);
     } else {
       isAllowed =
-          bytes == 0 || isExempt || allowsBeforeOthers(launch.subtree(), bytes, job, running);
+          bytes == 0 || allowsBeforeOthers(launch.subtree(), bytes, job, running);
     }
-    if (!isAllowed && !isSureToFinish && avoidsVeryManyPairs(job.plan())) {
-      var _ = proves(this::naiveBytes, naiveInputs, expectedToMove(job, running));
-      isExempt = avoidsVeryManyPairs(job.plan());
-      isSureToFinish = isExempt;
-    }
-    isAllowed |= isExempt;
     movedBytes += isAllowed ? bytes : 0;
     return isAllowed;
-  }
-
-  /** What the plan will have moved in the end, if its estimates are not far too low. */
-  private long expectedToMove(MidQueryReplanner job, List<PhysicalPlan> running) {
-    double rest = 0;
-    for (PhysicalPlan node : ReadyFragmentFinder.notStarted(job.plan(), job.finished(), running)) {
-      if (node.operator() instanceof Exchange(ExchangeKind movement)) {
-        int copies = movement instanceof ExchangeKind.Broadcast ? data.usableWorkers().size() : 1;
-        rest += (double) node.estimate().bytes() * copies;
-      }
-    }
-    return (long) ((double) movedBytes + ESTIMATE_MARGIN * rest);
-  }
-
-  /** The estimate is not believed once a count of such a join's pairs has fallen short. */
-  private boolean avoidsVeryManyPairs(JobPlan transformed) {
-    long largest = transformed.nodes().mapToLong(node -> node.estimate().rows()).max().orElse(0);
-    Predicate<PhysicalPlan> isVeryLarge =
-        node -> NeedlessFragmentFinder.hasVeryManyPairs(node, largest);
-    return plain.nodes().anyMatch(isVeryLarge)
-        && exhausted.stream().flatMap(PhysicalPlan::nodes).noneMatch(isVeryLarge);
   }
 
   /** As a last resort, it finds out how many rows of a table a semi join can keep for each key. */

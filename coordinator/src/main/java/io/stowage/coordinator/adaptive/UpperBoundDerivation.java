@@ -1,5 +1,8 @@
 package io.stowage.coordinator.adaptive;
 
+import io.stowage.model.plan.PhysicalOperator;
+import java.util.Optional;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import com.google.common.collect.Lists;
 import io.stowage.coordinator.adaptive.OutputSizeUpperBound.ColumnBound;
@@ -74,9 +77,16 @@ final class UpperBoundDerivation {
     }
     return nodes.stream()
         .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
-        .flatMap(NaiveShuffleMeteringPoints::movedInputs)
-        .mapToDouble(input -> of(input).bytes())
+        .flatMap(twin -> NaiveShuffleMeteringPoints.naiveInputs(twin).stream())
+        .mapToDouble(this::bytesToMove)
         .sum();
+  }
+
+  /** A union may have more bytes than its inputs, since it can return one of their columns twice. */
+  private double bytesToMove(PhysicalPlan input) {
+    PhysicalOperator operator = input.operator();
+    return operator instanceof Exchange || operator instanceof Sort || NaiveShuffleMeteringPoints.shrinks(operator)
+        ? bytesToMove(input.input()) : of(input).bytes();
   }
 
   OutputSizeUpperBound of(PhysicalPlan node) {
@@ -95,6 +105,10 @@ final class UpperBoundDerivation {
               _ -> ColumnBound.ANY,
               List.of(new KeyRepeats(node.columns(), 1)));
       case Filter _, Sort _, Exchange _, TopNPerGroup _, TopN _, PartialLimit _ -> of(node.input());
+      case Fold fold -> {
+        OutputSizeUpperBound rows = of(node.input());
+        yield OutputSizeUpperBound.of(rows.rows(), node.columns(), column -> fold.repeats().equals(Optional.of(column)) ? ColumnBound.ANY : rows.column(column), rows.keys()).within(rows.bytes());
+      }
       case Limit limit -> of(node.input()).keeping((double) limit.count(), node.columns());
       case Window _, SpreadWindow _, PartialAggregate _ ->
           of(node.input()).keeping(OutputSizeUpperBound.UNLIMITED, node.columns());

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.admission;
 
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
@@ -87,7 +88,7 @@ public record JobMemoryEstimator(int workers) {
           Unnest _,
           MergeJoin _,
           StreamAggregate _,
-          PartialAggregate _,
+          PartialAggregate _, Fold _,
           Window _, SpreadWindow _,
           Limit _,
           PartialLimit _,

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.HashAggregate;
@@ -37,7 +38,7 @@ public final class NaiveExchangePointFinder {
             .nodes()
             .noneMatch(
                 node ->
-                    node.operator() instanceof Sort || node.operator() instanceof SpreadWindow || node.operator() instanceof HashAggregate);
+                    node.operator() instanceof Sort || node.operator() instanceof SpreadWindow || node.operator() instanceof Fold || node.operator() instanceof HashAggregate);
   }
 
   public static boolean isReplicated(PhysicalPlan node) {

@@ -1,5 +1,8 @@
 package io.stowage.coordinator.adaptive;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -104,6 +107,18 @@ final class PlanRunnerFixture implements AutoCloseable {
    * A finished job: how it was planned at first, how it ran, and its rows as text if it wrote no
    * table.
    */
+  /** Runs a query, whose rows must be those of the naive plan, and its bytes no more. */
+  FinishedJob runWithinBound(String sql) throws InterruptedException {
+    OptimizerSettings given = settings;
+    settings = given.with(PlannerMode.NAIVE).with(TransformationMode.OFF);
+    FinishedJob naive = run(sql);
+    settings = given;
+    FinishedJob job = run(sql);
+    assertThat(job.executed().metrics().naiveBytes()).as(sql).isBetween(job.shuffled(), naive.shuffled());
+    assertThat(job.rows().stream().sorted().toList()).as(sql).isEqualTo(naive.rows().stream().sorted().toList());
+    return job;
+  }
+
   record FinishedJob(JobPlan planned, ExecutedPlan executed, List<String> rows) {
     long shuffled() {
       return executed.metrics().counters().shuffledBytes();

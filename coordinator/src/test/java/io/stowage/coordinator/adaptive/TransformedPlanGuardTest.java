@@ -2,6 +2,7 @@ package io.stowage.coordinator.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.type.DataSize;
 import io.stowage.coordinator.adaptive.PlanRunnerFixture.FinishedJob;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
@@ -45,16 +46,12 @@ class TransformedPlanGuardTest {
   }
 
   private FinishedJob withinBound(String sql) throws InterruptedException {
-    FinishedJob naive = plain(PlannerMode.NAIVE, sql);
     fixture.settings = OptimizerSettings.DEFAULT;
-    FinishedJob job = fixture.run(sql);
-    assertThat(job.shuffled()).as(sql).isLessThanOrEqualTo(naive.shuffled());
-    assertThat(job.executed().metrics().naiveBytes())
-        .as(sql)
-        .isBetween(job.shuffled(), naive.shuffled());
-    assertThat(job.rows().stream().sorted().toList())
-        .isEqualTo(naive.rows().stream().sorted().toList());
-    return job;
+    return fixture.runWithinBound(sql);
+  }
+
+  private static long mostRows(FinishedJob job) {
+    return job.executed().measured().values().stream().mapToLong(DataSize::rows).max().orElseThrow();
   }
 
   @Test
@@ -88,29 +85,26 @@ class TransformedPlanGuardTest {
   }
 
   @Test
-  void aJoinOfVeryManyPairsIsProvenToCostTheNaivePlanMore() throws InterruptedException {
+  void aJoinOfVeryManyPairsMovesLittleUnderEitherPlan() throws InterruptedException {
     fixture.run(
         "CREATE TABLE offers PARTITIONED BY HASH (id) AS SELECT i AS id, i % 5 AS kg, 'r' || i % 11 AS region FROM generate_series(1, 200000) g(i)");
     FinishedJob job =
         fixture.run(
             "SELECT region, sum(pallet) FROM weighings JOIN offers USING (kg) GROUP BY region ORDER BY region");
 
-    assertThat(job.executed().bytesGivenUp()).isEmpty();
-    assertThat(job.rows()).hasSize(11);
+    assertThat(job.executed().bytesGivenUp().orElse(0)).isZero(); assertThat(job.rows()).hasSize(11);
     assertThat(job.shuffled()).isLessThan(100_000);
   }
 
   @Test
-  void aPlanWhoseRestHasNoBoundDoesNotGiveWayToBillionsOfPairs() throws InterruptedException {
+  void aPlanWhoseRestHasNoBoundDoesNotMakeBillionsOfPairs() throws InterruptedException {
     fixture.run(
         "CREATE TABLE offers PARTITIONED BY HASH (id) AS SELECT i AS id, i % 20 AS class, 'r' || i % 11 AS region FROM generate_series(1, 200000) g(i)");
     FinishedJob job =
         fixture.run(
             "SELECT upper(a.region), count(b.id) FROM offers a LEFT JOIN offers b USING (class) GROUP BY 1 ORDER BY 1");
 
-    assertThat(job.executed().bytesGivenUp()).isEmpty();
-    assertThat(job.rows()).hasSize(11);
-    assertThat(job.shuffled()).isLessThanOrEqualTo(job.executed().metrics().naiveBytes());
+    assertThat(mostRows(job)).isLessThan(5_000_000); assertThat(job.rows()).hasSize(11); assertThat(job.shuffled()).isLessThanOrEqualTo(job.executed().metrics().naiveBytes());
   }
 
   @ParameterizedTest
@@ -128,8 +122,7 @@ class TransformedPlanGuardTest {
     FinishedJob job =
         fixture.run(
             "SELECT a.region, %s FROM offers a JOIN offers b USING (class) GROUP BY 1 ORDER BY 1"
-                .formatted(result));
-    assertThat(job.executed().bytesGivenUp()).isEmpty();
+                .formatted(result)); assertThat(mostRows(job)).isLessThan(5_000_000);
     assertThat(job.rows()).hasSize(11);
   }
 
@@ -149,6 +142,12 @@ class TransformedPlanGuardTest {
         "CREATE TABLE t AS SELECT i AS id, 3 * i AS label, i::text AS code FROM generate_series(1, 300000) i");
     withinBound(
         "SELECT count(*) FROM t a JOIN t d ON d.id = a.id JOIN t c ON a.code::int IN (c.id, c.label) JOIN t b ON a.code::int IN (b.id, b.label)");
+  }
+
+  @Test
+  void pairsThatCannotBeCountedEarnNothing() throws InterruptedException {
+    fixture.run("CREATE TABLE t AS SELECT i AS id, 3 * i AS label, i::text AS code FROM generate_series(1, 300000) i");
+    withinBound("SELECT count(*) FROM (SELECT DISTINCT code FROM t) a JOIN t c ON a.code::int IN (c.id, c.label) JOIN t b ON a.code::int IN (b.id, b.label)");
   }
 
   @Test

@@ -158,7 +158,7 @@ final class NumericSumAccumulator extends AggregateAccumulator {
 
   /** A state may have more digits than its type, since later rows may bring the sum back. */
   @Override
-  NumericVector states(int from, int to) {
+  public NumericVector states(int from, int to) {
     return sums(from, to, VectorArena.HEAP);
   }
 

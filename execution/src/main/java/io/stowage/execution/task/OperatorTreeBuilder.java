@@ -1,5 +1,7 @@
 package io.stowage.execution.task;
 
+import io.stowage.execution.aggregate.FoldOperator;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.Aggregate;
 import java.util.function.BiFunction;
 import io.stowage.execution.window.WindowAcrossRanges;
@@ -162,7 +164,8 @@ final class OperatorTreeBuilder {
               && WindowOperator.onlyNumbersRows(window) ->
           WindowOperator.ofSingleRows(window, input(node));
       case Window window -> new WindowOperator(context, window, input(node));
-      case SpreadWindow spread -> spreadWindow(node, spread);
+      case Fold fold -> new FoldOperator(context, fold, input(node), !node.order().isEmpty());
+ case SpreadWindow spread -> spreadWindow(node, spread);
  case TopNPerGroup plan ->
           node.order().isEmpty()
               ? new TopNPerGroupOperator(context, plan, input(node))

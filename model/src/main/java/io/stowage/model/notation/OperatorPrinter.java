@@ -2,6 +2,7 @@ package io.stowage.model.notation;
 
 import static java.util.stream.Collectors.joining;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -106,6 +107,8 @@ final class OperatorPrinter {
       case HashAggregate(Aggregate aggregate) -> "HashAggregate" + aggregate(aggregate);
       case StreamAggregate stream -> streamAggregate(stream);
       case PartialAggregate(Aggregate aggregate) -> "PartialAggregate" + columns(aggregate.keys());
+      case Fold fold -> "Fold" + columns(fold.keys()) + following(fold.extremes(), calls::aggregate)
+          + fold.repeats().map(repeats -> " counting " + exprs.of(repeats)).orElse("");
       case Window window -> window(window);
       case SpreadWindow(Window window, SpreadWindow.Step step) -> switch (step) {
         case TOTALS -> window(window) + " from totals";

@@ -22,7 +22,8 @@ public enum FilterPushability {
       case PartialAggregate(Aggregate aggregate) -> ifAmong(aggregate.keys(), column);
       case StreamAggregate stream -> ifAmong(stream.aggregate().keys(), column);
       case Window window -> ifAmong(window.keys(), column);
-      case TopNPerGroup top -> ifAmong(top.keys(), column);
+      case Fold fold -> fold.keys().contains(column) ? ROWS : CLOSED;
+ case TopNPerGroup top -> ifAmong(top.keys(), column);
       case TableScan _,
           MaterializedScan _,
           Values _,

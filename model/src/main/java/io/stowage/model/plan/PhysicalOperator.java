@@ -14,7 +14,7 @@ public sealed interface PhysicalOperator extends Operator
         PhysicalJoin,
         HashAggregate,
         StreamAggregate,
-        PartialAggregate,
+        PartialAggregate, Fold,
         Window, SpreadWindow,
         TopNPerGroup,
         Limit,

@@ -1,5 +1,6 @@
 package io.stowage.model.stage;
 
+import io.stowage.model.plan.Fold;
 import java.util.List;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -58,7 +59,7 @@ public final class NaiveShuffleMeteringPoints {
           Unnest _,
           UnionAll _ ->
           false;
-      case PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _, Sort _, Exchange _ -> false;
+      case PartialAggregate _, Fold _, TopNPerGroup _, TopN _, PartialLimit _, Sort _, Exchange _ -> false;
     };
   }
 
@@ -87,7 +88,7 @@ public final class NaiveShuffleMeteringPoints {
    * moved the unreduced input.
    */
   public static boolean shrinks(PhysicalOperator operator) {
-    return operator instanceof PartialAggregate
+    return operator instanceof Fold || operator instanceof PartialAggregate
         || operator instanceof TopNPerGroup
         || operator instanceof TopN
         || operator instanceof PartialLimit;

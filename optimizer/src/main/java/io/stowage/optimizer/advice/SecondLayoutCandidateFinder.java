@@ -1,5 +1,6 @@
 package io.stowage.optimizer.advice;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
@@ -243,7 +244,7 @@ public final class SecondLayoutCandidateFinder {
           descendIntoColumnsOf(node.input(), target);
       case StreamAggregate stream when isEager(stream.aggregate()) ->
           descendIntoColumnsOf(node.input(), target);
-      case Filter _, Expand _, Unnest _, Sort _, PartialAggregate _, TopNPerGroup _ ->
+      case Filter _, Expand _, Unnest _, Sort _, PartialAggregate _, Fold _, TopNPerGroup _ ->
           descendIntoColumnsOf(node.input(), target);
       case Exchange _,
           HashAggregate _,

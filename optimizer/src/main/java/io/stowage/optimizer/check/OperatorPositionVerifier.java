@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
@@ -34,6 +35,7 @@ final class OperatorPositionVerifier {
         .values()
         .forEach(materialized -> check(materialized, Optional.empty(), false));
     check(plan.root(), Optional.empty(), false);
+ FoldVerifier.check(plan);
   }
 
   /**
@@ -53,8 +55,7 @@ final class OperatorPositionVerifier {
     if (consumer.isPresent() && !keepsEnough(operator, consumer.get())) {
       throw new PlanRejection("it drops rows that the operator above needs").at(operator);
     }
-    boolean inBetween =
-        operator instanceof Sort
+    boolean inBetween = operator instanceof Fold || operator instanceof Sort
             || operator instanceof TopN
             || operator instanceof TopNPerGroup
             || operator instanceof UnionAll;

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -136,7 +137,8 @@ final class PlanVerificationPass {
           AggregateAndWindowVerifier.streamed(aggregate, only(inputs));
       case PartialAggregate partial -> AggregateAndWindowVerifier.partial(partial, only(inputs));
       case Window window -> AggregateAndWindowVerifier.window(window, only(inputs));
-      case SpreadWindow spread -> AggregateAndWindowVerifier.spread(spread, inputs);
+      case Fold fold -> FoldVerifier.derive(fold, only(inputs));
+ case SpreadWindow spread -> AggregateAndWindowVerifier.spread(spread, inputs);
  case TopNPerGroup top -> SortAndLimitVerifier.topPerGroup(top, only(inputs), claim);
       case Limit limit -> SortAndLimitVerifier.limit(limit, only(inputs));
       case TopN top -> SortAndLimitVerifier.top(top, only(inputs));

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
@@ -90,7 +91,7 @@ record InputRequirementText(String distribution, Optional<String> order) {
               Expand _,
               Unnest _,
               UnionAll _,
-              PartialAggregate _,
+              PartialAggregate _, Fold _,
               TopNPerGroup _,
               TopN _,
               PartialLimit _,

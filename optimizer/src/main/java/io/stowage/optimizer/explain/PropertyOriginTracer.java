@@ -1,5 +1,6 @@
 package io.stowage.optimizer.explain;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.notation.PlanPrinter;
@@ -85,7 +86,7 @@ final class PropertyOriginTracer {
           Unnest _,
           HashAggregate _,
           StreamAggregate _,
-          PartialAggregate _,
+          PartialAggregate _, Fold _,
           Window _, SpreadWindow _,
           TopNPerGroup _,
           Limit _,
@@ -118,7 +119,7 @@ final class PropertyOriginTracer {
           Unnest _,
           HashAggregate _,
           StreamAggregate _,
-          PartialAggregate _,
+          PartialAggregate _, Fold _,
           Window _, SpreadWindow _,
           TopNPerGroup _,
           Limit _,

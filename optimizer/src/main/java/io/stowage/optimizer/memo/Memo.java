@@ -188,7 +188,7 @@ public final class Memo {
                   () -> newColumn("either_" + key.left().name(), key.left().type().keyType()));
       keys.add(new Join.Key(key.left(), key.right(), key.nullSafe(), Optional.of(either)));
     }
-    return new Join(join.kind(), keys, join.residual(), join.output());
+    return join.withKeys(keys);
   }
 
   MemoGroup group(MemoExpression only) {

@@ -43,7 +43,7 @@ public record PlannerTableView(
   }
 
   /** All rows of the files that a scan reads. Every part is assumed to resemble the whole table. */
-  OutputEstimate storedRowsOf(Scan scan) {
+  public OutputEstimate storedRowsOf(Scan scan) {
     Table table = tables.get(scan.table());
     long rows =
         switch (scan.part()) {

@@ -82,7 +82,7 @@ final class MergeJoinRule {
         ? Optional.empty()
         : Optional.of(
             new MergeJoin(
-                new Join(join.kind(), List.copyOf(keys), join.residual(), join.output()),
+                join.withKeys(List.copyOf(keys)),
                 directions));
   }
 
@@ -154,6 +154,6 @@ final class MergeJoinRule {
             .map(key -> new Join.Key(key.right(), key.left(), key.nullSafe()))
             .toList();
     return new MergeJoin(
-        new Join(JoinKind.INNER, keys, join.residual(), join.output()), merge.directions());
+        join.withKeys(keys), merge.directions());
   }
 }

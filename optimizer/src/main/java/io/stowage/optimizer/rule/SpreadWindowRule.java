@@ -42,15 +42,31 @@ final class SpreadWindowRule {
     this.policy = policy;
   }
 
-  /** Whether the window's rows have been moved into ranges, and so must not move again. */
-  boolean hasRanges(MemoGroup input) {
+  /**
+   * Whether the window must not be given whole partitions. Rows that have been moved into ranges
+   * must not move again. A large partition is not moved to one task just to get there.
+   */
+  boolean isRequired(OptimizationGoal goal, Window window, MemoGroup input) {
+    boolean isWantedWhole = !(goal.distribution() instanceof RequiredDistribution.Any)
+        || isStoredInOneTask(input) || !input.offers().clusteredOn(window.keys(), input.facts()).isEmpty();
+    return hasRanges(input)
+        || ((!isWantedWhole || policy.spreadsWindows()) && hasLargePartition(window, input)
+            && !alternatives(OptimizationGoal.unconstrained(goal.group()), window, input).isEmpty());
+  }
+
+  private static boolean isStoredInOneTask(MemoGroup rows) {
+    return rows.offers().single() && !(rows.operator() instanceof Window)
+        && rows.expressions(1).getFirst().inputs().stream().limit(1).allMatch(below -> !below.offers().single() || isStoredInOneTask(below));
+  }
+
+  private boolean hasRanges(MemoGroup input) {
     return finishedRanges(input).isPresent();
   }
 
   /** Whether one task would have far more than its share of the rows, if partitions stayed whole. */
-  boolean hasLargePartition(Window window, MemoGroup input) {
+  private boolean hasLargePartition(Window window, MemoGroup input) {
     double share = input.estimate().topShare(window.keys());
-    return share * costs.cluster().slices() >= LEAST_SHARES && costs.fills(share * input.estimate().bytes(), LEAST_RANGES);
+    return policy.spreadsWindows() || (share * costs.cluster().slices() >= LEAST_SHARES && costs.fills(share * input.estimate().bytes(), LEAST_RANGES));
   }
 
   List<PlanAlternative> alternatives(OptimizationGoal goal, Window window, MemoGroup input) {
@@ -70,7 +86,8 @@ final class SpreadWindowRule {
     OutputEstimate rows = input.estimate();
     double states = Math.max(1, GroupCountEstimator.inTasks(input, window.keys(), costs.cluster().slices()));
     OutputEstimate sent = goal.group().estimate().withRows(states);
-    if (!costs.fitsOneWorker(sent) || LEAST_SAVING * sent.bytes() * costs.cluster().workers() > rows.bytes()) {
+    boolean isFew = costs.fitsOneWorker(sent) && LEAST_SAVING * sent.bytes() * costs.cluster().workers() <= rows.bytes();
+    if (!isFew && !policy.spreadsWindows()) {
       return List.of();
     }
     // The rows are read twice, and unless they come from a scan they are kept in between.

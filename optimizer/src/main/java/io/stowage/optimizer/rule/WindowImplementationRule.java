@@ -43,16 +43,12 @@ final class WindowImplementationRule {
 
   List<PlanAlternative> alternatives(OptimizationGoal goal, Window window, MemoGroup input) {
     List<PlanAlternative> shared = spread.alternatives(goal, window, input);
-    if (spread.hasRanges(input)) {
+    if (spread.isRequired(goal, window, input)) {
       return shared;
     }
     if (goal.distribution() instanceof RequiredDistribution.Any) {
       List<OfferedPartitioning> routings = OfferedPropertyDerivation.clusterings(input, window.keys(), input.estimate().bytes(), costs);
-      // A large partition is never moved to one task, if many can share it.
-      boolean staysWhole = shared.isEmpty() || !spread.hasLargePartition(window, input) || input.offers().single() || routings.size() > 1;
-      return staysWhole
-          ? Stream.concat(RequirementPushdown.withConcreteDistributions(goal, routings, policy).stream(), shared.stream()).toList()
-          : shared;
+      return Stream.concat(RequirementPushdown.withConcreteDistributions(goal, routings, policy).stream(), shared.stream()).toList();
     }
     List<PlanAlternative> alternatives = new ArrayList<>(shared);
     Set<List<SortKey>> orders = orders(goal, window, input);

@@ -4,6 +4,7 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -87,7 +88,8 @@ final class PlanDecoder {
               terms.columns(message.getStreamAggregate().getSegmentList()));
       case PARTIAL_AGGREGATE -> new PartialAggregate(aggregate(message.getPartialAggregate()));
       case WINDOW -> window(message.getWindow());
-      case SPREAD_WINDOW -> new SpreadWindow(window(message.getSpreadWindow().getWindow()), SpreadWindow.Step.valueOf(message.getSpreadWindow().getStep()));
+      case FOLD -> fold(message.getFold());
+case SPREAD_WINDOW -> new SpreadWindow(window(message.getSpreadWindow().getWindow()), SpreadWindow.Step.valueOf(message.getSpreadWindow().getStep()));
       case TOP_N_PER_GROUP -> {
         Window window = window(message.getTopNPerGroup());
         yield new TopNPerGroup(
@@ -152,6 +154,10 @@ final class PlanDecoder {
             message.getVariantsList(), variant -> each(variant.getOperandsList(), terms::operand)));
   }
 
+  private Fold fold(PlanProto.Fold message) {
+    return new Fold(terms.columns(message.getKeysList()), each(message.getExtremesList(), terms::aggregateCall), given(message.hasRepeats(), message.getRepeats()).map(terms::column));
+  }
+
   private Join join(PlanProto.Join message) {
     return new Join(
         PlanEnumMappings.JOIN_KIND.decode(message.getKindValue()),
@@ -166,7 +172,7 @@ final class PlanDecoder {
                         ? Optional.of(terms.column(key.getEither()))
                         : Optional.empty())),
         terms.expr(message.getResidual()),
-        terms.columns(message.getOutputList()));
+        terms.columns(message.getOutputList()), each(message.getFoldsList(), this::fold));
   }
 
   private Aggregate aggregate(PlanProto.Aggregate message) {

@@ -2,6 +2,7 @@ package io.stowage.protocol.wire;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -116,7 +117,8 @@ final class PlanEncoder {
                   .addAllSegment(terms.columns(segment)));
       case PartialAggregate(Aggregate aggregate) ->
           message.setPartialAggregate(aggregate(aggregate));
-      case Window window -> message.setWindow(window(window));
+      case Fold fold -> message.setFold(fold(fold));
+case Window window -> message.setWindow(window(window));
       case SpreadWindow spread -> message.setSpreadWindow(PlanProto.SpreadWindow.newBuilder().setWindow(window(spread.window())).setStep(spread.step().name()));
       case TopNPerGroup top ->
           message.setTopNPerGroup(
@@ -178,12 +180,18 @@ final class PlanEncoder {
     return message;
   }
 
+  private PlanProto.Fold fold(Fold fold) {
+    var message = PlanProto.Fold.newBuilder().addAllKeys(terms.columns(fold.keys())).addAllExtremes(each(fold.extremes(), terms::aggregateCall));
+    fold.repeats().map(terms::column).ifPresent(message::setRepeats);
+    return message.build();
+  }
+
   private PlanProto.Join.Builder join(Join join) {
     var message =
         PlanProto.Join.newBuilder()
             .setKindValue(PlanEnumMappings.JOIN_KIND.encode(join.kind()))
             .setResidual(terms.expr(join.residual()))
-            .addAllOutput(terms.columns(join.output()));
+            .addAllOutput(terms.columns(join.output())).addAllFolds(each(join.folds(), this::fold));
     for (Join.Key key : join.keys()) {
       var encoded =
           message

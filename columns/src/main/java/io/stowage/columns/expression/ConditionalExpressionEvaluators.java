@@ -1,5 +1,6 @@
 package io.stowage.columns.expression;
 
+import java.util.function.Function;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.vector.IntArrays;
@@ -37,6 +38,26 @@ final class ConditionalExpressionEvaluators {
         count = SelectionVectors.subtract(open, count, chosen, hits, open);
       }
       branches.compute(results.getLast(), open, count);
+      return branches.finish();
+    };
+  }
+
+  /** Evaluates a CASE whose rows are told the positions of their results. */
+  static ExpressionEvaluator chosenBy(Function<EvaluationContext, int[]> choice, List<ExpressionEvaluator> results) {
+    return context -> {
+      BranchResults branches = new BranchResults(context);
+      int[] chosen = choice.apply(context);
+      int[] counts = new int[results.size()];
+      for (int row = 0; row < context.rows(); row++) {
+        counts[chosen[row]]++;
+      }
+      int[][] rows = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+      for (int row = context.rows() - 1; row >= 0; row--) {
+        rows[chosen[row]][--counts[chosen[row]]] = row;
+      }
+      for (int result = 0; result < rows.length; result++) {
+        branches.compute(results.get(result), rows[result], rows[result].length);
+      }
       return branches.finish();
     };
   }

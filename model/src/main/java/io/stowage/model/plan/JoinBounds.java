@@ -164,14 +164,8 @@ public record JoinBounds(List<List<Bound>> branches) {
       } else if (conjunct.columns().noneMatch(isInner)) {
         ofOuter.add(conjunct);
       } else {
-        conjuncts.add(
-            CorrelatedComparison.of(conjunct, isInner)
-                .<Expr>map(
-                    c ->
-                        FunctionCall.predicate(
-                            c.function(), onlyIf(ofInner, c.inner()), onlyIf(ofOuter, c.outer())))
-                .orElse(conjunct));
-      }
+        for (Expr test : PrefixBounds.of(conjunct)) { conjuncts.add(CorrelatedComparison.of(test, isInner).<Expr>map(c -> FunctionCall.predicate(c.function(), onlyIf(ofInner, c.inner()), onlyIf(ofOuter, c.outer()))).orElse(test)); }
+}
     }
     return conjuncts;
   }

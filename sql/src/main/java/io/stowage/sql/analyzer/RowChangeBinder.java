@@ -1,5 +1,7 @@
 package io.stowage.sql.analyzer;
 
+import io.stowage.model.plan.Join;
+import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -237,12 +239,24 @@ final class RowChangeBinder {
           .extend(List.of(new Project.Assignment(rowId, Literal.nullOf(rowId.type()))));
     }
 
-    return change.has(Action.INSERT)
+    if (asksOnlyForAMatch()) {
+ return new LogicalPlanBuilder(context.ids, targetScan).join(JoinKind.SEMI, source.plan(), conditions); }
+ return change.has(Action.INSERT)
         ? new LogicalPlanBuilder(context.ids, source.plan())
             .join(JoinKind.LEFT, targetScan, conditions)
         : new LogicalPlanBuilder(context.ids, targetScan)
             .join(JoinKind.INNER, source.plan(), List.of())
             .filter(conditions);
+  }
+
+  /**
+   * Whether this is a DELETE that needs no pairs. The tables of a longer USING list may be linked only through the target, and a condition that can fail has to keep its place.
+   */
+  private boolean asksOnlyForAMatch() {
+    Set<Column> paired = new HashSet<>(oldRow);
+    paired.addAll(source.plan().columns());
+    return change.verb() == Verb.DELETE && change.source().isPresent() && !(source.plan().operator() instanceof Join)
+        && conditions.stream().allMatch(test -> test.columns().allMatch(paired::contains) && RuntimeErrorRisk.of(test) != RuntimeErrorRisk.ERROR);
   }
 
   /**

@@ -50,6 +50,7 @@ public final class GroupByPlanner {
   private Expr setNumber = LiteralTyping.integer(0);
   private final List<AggregateCall> plain = new ArrayList<>();
   private final List<AggregateCall> distinct = new ArrayList<>();
+ private final PivotPlanner pivot;
 
   public GroupByPlanner(LogicalPlanBuilder input, List<Expr> keys) {
     this(input, keys, List.of(allOf(keys.size())));
@@ -59,7 +60,7 @@ public final class GroupByPlanner {
   public GroupByPlanner(LogicalPlanBuilder input, List<Expr> keys, List<BitSet> sets) {
     this.input = input;
     this.keys = keys.stream().map(input::column).toList();
-    this.sets = sets;
+    this.sets = sets; this.pivot = new PivotPlanner(input);
     for (int i = 0; i < keys.size(); i++) {
       outputKeys.add(outputKey(i));
     }
@@ -109,6 +110,7 @@ public final class GroupByPlanner {
         plain.add(
             new AggregateCall(
                 output, function, counted.map(input::column), filter.map(input::column)));
+ if (sets.size() == 1) { pivot.consider(plain.getLast(), argument, filter); }
       }
       return output;
     };
@@ -170,7 +172,7 @@ public final class GroupByPlanner {
     List<Column> groupKeys =
         Stream.concat(outputKeys.stream(), varied.keySet().stream()).distinct().toList();
     return distinct.isEmpty()
-        ? input.add(Aggregate.of(groupKeys, plain))
+        ? pivot.aggregate(groupKeys, plain)
         : new DistinctAggregatePlanner(input, groupKeys, plain, distinct).finish();
   }
 

@@ -45,9 +45,18 @@ final class TwoLevelAggregateSplitter {
 
   /** The first level reads these columns in place of the call's own. */
   void split(AggregateCall call, Optional<Column> argument, Optional<Column> filter) {
+    combine(call, part(call, argument, filter)); }
+
+  /** Adds a call's first level, and returns its result. */
+  Column part(AggregateCall call, Optional<Column> argument, Optional<Column> filter) {
+    first.add(new AggregateCall(ids.like(call.output()), call.function(), argument, filter));
+    return first.getLast().output();
+  }
+
+  /** Adds a call's second level, which reads the first level's results from a column. */
+  void combine(AggregateCall call, Column results) {
     Column output = call.output();
-    Optional<Column> part = Optional.of(ids.like(output));
-    first.add(new AggregateCall(part.get(), call.function(), argument, filter));
+    Optional<Column> part = Optional.of(results);
     if (!combinesExactly(call)) {
       second.add(new AggregateCall(output, AggregateFunction.MIN, part, Optional.empty()));
     } else if (call.function() == AggregateFunction.COUNT

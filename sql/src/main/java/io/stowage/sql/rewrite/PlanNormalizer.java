@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite;
 
+import io.stowage.sql.rewrite.join.CompareWithExtreme;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -66,7 +67,7 @@ public final class PlanNormalizer {
         PushDownFilters::apply,
         everywhere(PropagateEmptyInputs::apply),
         DropUnusedColumns::apply,
-        everywhere(PushDownSemiJoins::apply),
+        everywhere(PushDownSemiJoins::apply), everywhere(new CompareWithExtreme(fresh)::apply),
         everywhere(node -> MergeProjects.apply(MoveProjectsOutOfJoinTrees.apply(node))),
         everywhere(DropDuplicateKeys::apply),
         everywhere(new GroupByTimeDifference(fresh)::apply),

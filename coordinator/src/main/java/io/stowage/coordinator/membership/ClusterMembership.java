@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -144,6 +145,7 @@ public final class ClusterMembership implements AutoCloseable {
 
   private Duration detectFailures() {
     loadMonitor().probeUnreachable(workers);
+    membershipService.knockAtUnheardWorkers(transport::knock);
     membershipService.declareEndedCoordinatorsDead(this::refusesPromptly);
     membershipService.declareSilentNodesDead(Thread::startVirtualThread);
     return TICK;
@@ -152,7 +154,8 @@ public final class ClusterMembership implements AutoCloseable {
   /** A refusal takes one round trip, and a machine that is gone must not delay other verdicts. */
   private boolean refusesPromptly(NodeAddress address) {
     return transport
-        .isRefusedBy(address)
+        .knock(address)
+.thenApply(answer -> answer == KnockAnswer.REFUSED)
         .completeOnTimeout(false, REFUSAL_MILLIS, TimeUnit.MILLISECONDS)
         .join();
   }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -18,16 +19,32 @@ import java.util.Set;
  * a coordinator that is itself cut off must not keep declaring everyone else dead.
  */
 final class FailureDetector {
+  /** For a coordinator, and for a worker whose machine does not answer either. */
   static final Duration TIMEOUT = CoordinatorApi.HEARTBEAT.multipliedBy(6);
+
+  /** A worker whose port accepts connections is only paused, and still has all its task outputs. */
+  static final Duration TIMEOUT_WHEN_PAUSED = CoordinatorApi.HEARTBEAT.multipliedBy(20);
+
   static final Duration TIMEOUT_WHEN_ISOLATED = TIMEOUT.multipliedBy(10);
 
   /**
-   * A firewall can refuse connections too. So a refusal counts only once the workers have stopped
-   * vouching for that coordinator, which each of them does with every heartbeat.
+   * A firewall can refuse connections too. So a refusal counts only once a heartbeat is missing: a
+   * worker's own, or one in which workers vouch for a coordinator.
    */
   static final Duration TIMEOUT_WHEN_REFUSED = CoordinatorApi.HEARTBEAT.plusMillis(200);
 
   private FailureDetector() {}
+
+  /** The incarnations that are dead as far as this coordinator can tell by itself. */
+  static Set<Long> seeminglyDead(HeartbeatTracker tracker) {
+    return tracker.silentLongerThan(
+        (KnockAnswer answer) ->
+            switch (answer) {
+              case REFUSED -> TIMEOUT_WHEN_REFUSED;
+              case NONE -> TIMEOUT;
+              case ACCEPTED -> TIMEOUT_WHEN_PAUSED;
+            });
+  }
 
   /**
    * A node is dead if neither this coordinator nor any other that replied has heard from it in
@@ -38,12 +55,14 @@ final class FailureDetector {
       CoordinatorId self,
       HeartbeatTracker tracker,
       List<SilentNodeReport> peerReports) {
-    Set<Long> silent = tracker.silentLongerThan(TIMEOUT);
-    Set<Long> dead =
-        new HashSet<>(
-            peerReports.isEmpty() && seemsIsolated(topology, self, tracker)
-                ? tracker.silentLongerThan(TIMEOUT_WHEN_ISOLATED)
-                : silent);
+    Set<Long> dead = new HashSet<>(seeminglyDead(tracker));
+    if (peerReports.isEmpty()
+        && topology.liveCoordinators().stream().anyMatch(other -> !other.id().equals(self))) {
+      // Even the refusals may come from a firewall of this machine.
+      dead.retainAll(
+          tracker.silentLongerThan(
+              seemsIsolated(topology, tracker) ? TIMEOUT_WHEN_ISOLATED : TIMEOUT));
+    }
     peerReports.forEach(report -> dead.retainAll(report.silent()));
     List<MembershipCatalogCommand<?>> commands = new ArrayList<>();
     for (RegisteredWorker worker : topology.workers().values()) {
@@ -61,18 +80,15 @@ final class FailureDetector {
   }
 
   /**
-   * This coordinator seems isolated if most workers have gone quiet and there are other
-   * coordinators, which may hear them. It uses half the timeout. Otherwise the first worker to
+   * This coordinator seems isolated if most workers have gone quiet. It uses half the timeout. Otherwise the first worker to
    * reach the full timeout would look like a single failure.
    */
   private static boolean seemsIsolated(
-      ClusterTopology topology, CoordinatorId self, HeartbeatTracker tracker) {
+      ClusterTopology topology, HeartbeatTracker tracker) {
     Set<Long> silent = tracker.silentLongerThan(TIMEOUT.dividedBy(2));
     List<RegisteredWorker> serving =
         topology.workers().values().stream().filter(RegisteredWorker::serves).toList();
     long unheard = serving.stream().filter(worker -> silent.contains(worker.incarnation())).count();
-    return 2 * unheard > serving.size()
-        && topology.coordinators().stream()
-            .anyMatch(other -> other.alive() && !other.id().equals(self));
+    return 2 * unheard > serving.size();
   }
 }

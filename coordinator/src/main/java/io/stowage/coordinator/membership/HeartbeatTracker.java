@@ -1,5 +1,7 @@
 package io.stowage.coordinator.membership;
 
+import java.util.function.Function;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -25,11 +27,26 @@ final class HeartbeatTracker {
   static final Duration LONGEST_REFRESH_GAP = Duration.ofSeconds(4);
 
   private final Map<Long, Duration> heardAt = new HashMap<>();
+
+  /** What the ports of silent nodes have said since their last heartbeats, if anything. */
+  private final Map<Long, KnockAnswer> knockAnswers = new HashMap<>();
+
   private @Nullable Duration refreshedAt;
 
   /** Records a heartbeat. One from an incarnation that is not tracked yet is ignored. */
   synchronized void heard(long incarnation, Duration now) {
     heardAt.replace(incarnation, now);
+    knockAnswers.remove(incarnation);
+  }
+
+  /**
+   * Records the answer to a connection that was opened at that time. No answer changes nothing,
+   * since a paused process's queue of connections may have filled up.
+   */
+  synchronized void knocked(long incarnation, KnockAnswer answer, Duration at) {
+    if (answer != KnockAnswer.NONE && heardAt.getOrDefault(incarnation, at).compareTo(at) < 0) {
+      knockAnswers.put(incarnation, answer);
+    }
   }
 
   synchronized boolean isUpToDate(Duration now) {
@@ -46,15 +63,25 @@ final class HeartbeatTracker {
         .filter(other -> other.alive() && !other.id().equals(self))
         .forEach(other -> alive.add(other.id().incarnation()));
     heardAt.keySet().retainAll(isUpToDate(now) ? alive : Set.of());
+    knockAnswers.keySet().retainAll(heardAt.keySet());
     alive.forEach(incarnation -> heardAt.putIfAbsent(incarnation, now));
     refreshedAt = now;
   }
 
   /** The incarnations that had been silent for longer than this at the last refresh. */
-  synchronized Set<Long> silentLongerThan(Duration patience) {
-    Duration cutoff = Objects.requireNonNullElse(refreshedAt, Duration.ZERO).minus(patience);
+  Set<Long> silentLongerThan(Duration patience) {
+    return silentLongerThan(_ -> patience);
+  }
+
+  /** Likewise, with a patience that depends on what each one's port has said. */
+  synchronized Set<Long> silentLongerThan(Function<KnockAnswer, Duration> patience) {
+    Duration now = Objects.requireNonNullElse(refreshedAt, Duration.ZERO);
     return heardAt.entrySet().stream()
-        .filter(entry -> entry.getValue().compareTo(cutoff) < 0)
+        .filter(
+            entry -> {
+              KnockAnswer answer = knockAnswers.getOrDefault(entry.getKey(), KnockAnswer.NONE);
+              return now.minus(entry.getValue()).compareTo(patience.apply(answer)) > 0;
+            })
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }

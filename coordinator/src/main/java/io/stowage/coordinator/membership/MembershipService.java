@@ -1,5 +1,7 @@
 package io.stowage.coordinator.membership;
 
+import java.util.concurrent.ConcurrentHashMap;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -46,6 +48,7 @@ public final class MembershipService implements CoordinatorApi {
   private final Function<NodeAddress, CoordinatorApi> otherCoordinators;
   private final Supplier<Duration> clock;
   private final HeartbeatTracker tracker = new HeartbeatTracker();
+  private final Set<Long> knocking = ConcurrentHashMap.newKeySet();
   private final WorkerLoadMonitor loadMonitor = new WorkerLoadMonitor();
   private volatile KnownNodes knownNodes = new KnownNodes(-1, List.of(), List.of());
 
@@ -79,12 +82,28 @@ public final class MembershipService implements CoordinatorApi {
     return loadMonitor;
   }
 
+  /** Asks the ports of the workers whose heartbeats are missing, each one question at a time. */
+  void knockAtUnheardWorkers(Function<NodeAddress, CompletableFuture<KnockAnswer>> knock) {
+    Set<Long> unheard = tracker.silentLongerThan(FailureDetector.TIMEOUT_WHEN_REFUSED);
+    Duration now = clock.get();
+    for (RegisteredWorker worker : view.topology().workers().values()) {
+      long incarnation = worker.incarnation();
+      if (unheard.contains(incarnation) && knocking.add(incarnation)) {
+        var _ =
+            knock
+                .apply(worker.spec().address())
+                .thenAccept(answer -> tracker.knocked(incarnation, answer, now))
+                .whenComplete((_, _) -> knocking.remove(incarnation));
+      }
+    }
+  }
+
   /**
    * Declares dead the nodes that have been silent for too long, unless another coordinator has
    * heard from them.
    */
   public void declareSilentNodesDead(Executor threads) {
-    if (tracker.silentLongerThan(FailureDetector.TIMEOUT).isEmpty()) {
+    if (FailureDetector.seeminglyDead(tracker).isEmpty()) {
       return;
     }
     List<SilentNodeReport> peerReports = askOtherCoordinators(threads);
@@ -222,7 +241,7 @@ public final class MembershipService implements CoordinatorApi {
   public SilentNodeReport reportSilentNodes() {
     requireCatalogContact();
     return new SilentNodeReport(
-        view.self().incarnation(), tracker.silentLongerThan(FailureDetector.TIMEOUT));
+        view.self().incarnation(), FailureDetector.seeminglyDead(tracker));
   }
 
   /**

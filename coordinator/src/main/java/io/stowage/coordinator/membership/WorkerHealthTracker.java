@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import com.google.common.collect.Comparators;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
@@ -18,8 +19,8 @@ import java.util.function.Predicate;
 /**
  * Judges each worker's health from its heartbeats, at no cost to the catalog. Reading never blocks.
  *
- * <p>Say that a worker sends a heartbeat at 0 s and pauses at 0.5 s. The next one is a second
- * overdue at 2 s, and the worker is then silent. If it resumes at 5 s, its first heartbeat makes it
+ * <p>Say that a worker sends a heartbeat at 0 s and pauses at 0.5 s. The next one is half a
+ * second overdue at 1.5 s, and the worker is then silent, unless such delays have become usual. If it resumes at 5 s, its first heartbeat makes it
  * heard again, with all that it had. Otherwise {@link FailureDetector} has it declared dead.
  *
  * <p>Time is counted in ticks, so a pause of this coordinator counts as one tick however long it
@@ -28,16 +29,19 @@ import java.util.function.Predicate;
 final class WorkerHealthTracker {
   static final Duration TICK = Duration.ofMillis(250);
 
-  private static final Duration SILENT_AFTER = CoordinatorApi.HEARTBEAT.plusSeconds(1);
+  private static final Duration SILENT_AFTER = CoordinatorApi.HEARTBEAT.plusMillis(500);
 
   /** Heartbeats queue behind rows on a busy link. */
-  private static final Duration SILENT_AFTER_ON_BUSY_LINK = SILENT_AFTER.multipliedBy(2);
+  private static final Duration SILENT_AFTER_ON_BUSY_LINK = CoordinatorApi.HEARTBEAT.plusSeconds(3);
+
+  /** By so many ticks a silence must also exceed the usual gaps between heartbeats. */
+  private static final int UNUSUAL_TICKS = 2;
 
   /**
    * A worker that has not been declared dead by then is heard by another coordinator. Jobs must not
    * wait for ever for a heartbeat, so their own calls decide from then on.
    */
-  private static final Duration LONGEST_SILENCE = FailureDetector.TIMEOUT.multipliedBy(2);
+  private static final Duration LONGEST_SILENCE = FailureDetector.TIMEOUT_WHEN_PAUSED.plusSeconds(3);
 
   private static final int TICKS_PER_ESTIMATE = 2;
 
@@ -46,6 +50,7 @@ final class WorkerHealthTracker {
   private final Map<WorkerId, Observed> observed = new ConcurrentHashMap<>();
   private volatile List<WorkerId> silentAtLastTick = List.of();
   private final WorkerSpeedEstimator speeds = new WorkerSpeedEstimator();
+  private final HeartbeatGaps gaps = new HeartbeatGaps();
   private long ticks;
 
   /** A late heartbeat of an earlier incarnation is ignored. */
@@ -59,6 +64,7 @@ final class WorkerHealthTracker {
     if (before == null || before.incarnation() < incarnation) {
       observed.put(worker, new Observed(incarnation, ticks, cordon, false));
     } else if (before.incarnation() == incarnation) {
+      gaps.add(ticks - before.heardAtTick());
       observed.put(
           worker, new Observed(incarnation, ticks, before.cordon().orIfLater(cordon), false));
     }
@@ -80,17 +86,25 @@ final class WorkerHealthTracker {
     if (ticks % TICKS_PER_ESTIMATE == 0) {
       speeds.estimate(topology);
     }
+    gaps.tick();
+    Duration patience = Comparators.max(SILENT_AFTER, TICK.multipliedBy(gaps.longestUsual() + UNUSUAL_TICKS));
     int serving = 0;
     Set<WorkerId> overdue = new HashSet<>();
     for (Map.Entry<WorkerId, Observed> entry : observed.entrySet()) {
       if (topology.serves(entry.getKey())) {
         serving++;
-        if (isOverdue(entry.getValue(), hasBusyLink.test(entry.getKey()))) {
+        if (isOverdue(entry.getValue(), hasBusyLink.test(entry.getKey()) ? SILENT_AFTER_ON_BUSY_LINK : patience)) {
           overdue.add(entry.getKey());
         }
       }
     }
     Set<WorkerId> silent = 2 * overdue.size() > serving ? Set.of() : overdue;
+    silent.stream()
+        .filter(worker -> !healthOf(worker).silent())
+        .forEach(
+            worker ->
+                System.getLogger(WorkerHealthTracker.class.getName())
+                    .log(System.Logger.Level.INFO, "worker " + worker + " has fallen silent"));
     silentAtLastTick = silent.stream().sorted().toList();
     observed.replaceAll(
         (worker, it) ->
@@ -99,9 +113,9 @@ final class WorkerHealthTracker {
                 : new Observed(it.incarnation(), it.heardAtTick(), it.cordon(), !it.silent()));
   }
 
-  private boolean isOverdue(Observed worker, boolean hasBusyLink) {
+  private boolean isOverdue(Observed worker, Duration patience) {
     Duration unheard = TICK.multipliedBy(ticks - worker.heardAtTick());
-    return unheard.compareTo(hasBusyLink ? SILENT_AFTER_ON_BUSY_LINK : SILENT_AFTER) > 0
+    return unheard.compareTo(patience) > 0
         && unheard.compareTo(LONGEST_SILENCE) <= 0;
   }
 

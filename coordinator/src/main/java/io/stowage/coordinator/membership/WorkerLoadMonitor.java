@@ -74,6 +74,10 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     return health(worker).silent();
   }
 
+  public List<WorkerId> silentWorkers() {
+    return health.silentWorkers();
+  }
+
   @Override
   public boolean isCordoned(WorkerId worker) {
     return health(worker).isCordoned();

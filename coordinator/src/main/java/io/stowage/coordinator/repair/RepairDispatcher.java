@@ -84,8 +84,11 @@ final class RepairDispatcher {
                 .filter(worker -> queue.claim() == Claim.SHARE || load.link(worker).hasNoGaps())
                 .collect(Collectors.toSet());
     full.forEach(budget::exhaust);
+    if (!urgent) {
+load.silentWorkers().forEach(budget::exhaust);
+}
 
-    RepairPlan.of(queue.waiting(), budget, avoided, round)
+    RepairPlan.of(queue.waiting(), budget, avoided, load::isLagging, round)
         .transfers()
         .forEach(
             (route, files) ->
@@ -136,7 +139,7 @@ final class RepairDispatcher {
       List<WorkerId> holders = repair.file().holders();
       if (full.contains(to) || full.containsAll(holders)) {
         holders.stream()
-            .filter(from -> share.isTurnOf(from, now))
+            .filter(from -> share.isTurnOf(from, now) && !load.isSilent(from) && !load.isSilent(to))
             .map(from -> new CopyRoute(from, to))
             .filter(route -> !avoided.contains(route))
             .findFirst()

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.repair;
 
+import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -56,7 +57,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
   /**
    * Takes repairs in the order given, the most endangered first, for as long as their workers have
    * budget left. Each copy comes from the holder that has least to send, among those whose route
-   * has not failed.
+   * has not failed and that do not lag.
    *
    * @param round breaks ties between holders, so that one that keeps failing is not always chosen
    */
@@ -64,6 +65,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
       List<ReplicaRepairList.FileRepair> repairs,
       BandwidthBudget budget,
       Set<CopyRoute> failed,
+      Predicate<WorkerId> isLagging,
       int round) {
     Map<CopyRoute, List<DataFile>> transfers = new LinkedHashMap<>();
 
@@ -80,7 +82,8 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
                 .map(from -> new CopyRoute(from, to))
                 .min(
                     Comparator.<CopyRoute, Boolean>comparing(failed::contains)
-                        .thenComparingDouble(each -> budget.fullnessOf(each.from())))
+                        .thenComparing(each -> isLagging.test(each.from()))
+.thenComparingDouble(each -> budget.fullnessOf(each.from())))
                 .orElseThrow();
         if (budget.allows(route)) {
           budget.spend(route, file.size());

@@ -123,10 +123,13 @@ final class RepairTransfer {
     return ended;
   }
 
-  /** Gives the transfer up if it has taken too long, unless a busy link explains that. */
+  /** Gives the transfer up if it has taken too long, unless a busy link explains that. An urgent one takes another route as soon as either end is silent. */
   void cancelIfStuck(WorkerLoadMonitor load, Duration now) {
     Duration patience = LEAST_WAIT.plus(RepairSettings.timeFor(bytes(), SLOWEST_BYTES_PER_SECOND));
-    if (load.link(route.from()).isBusy() || load.link(route.to()).isBusy()) {
+    if (priority == TransferPriority.FOREGROUND && (load.isSilent(route.from()) || load.isSilent(route.to()))) {
+      routeFailed = true;
+      cancel();
+    } else if (load.link(route.from()).isBusy() || load.link(route.to()).isBusy()) {
       patienceFrom = now;
     } else if (now.minus(patienceFrom).compareTo(patience) > 0) {
       routeFailed = true;

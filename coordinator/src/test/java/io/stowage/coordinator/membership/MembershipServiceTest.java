@@ -2,6 +2,11 @@ package io.stowage.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.concurrent.CompletableFuture;
+import java.util.Random;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.CoordinatorId;
@@ -35,6 +40,7 @@ class MembershipServiceTest {
   private final Catalog catalog = new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH));
   private final Map<NodeAddress, MembershipService> reachable = new HashMap<>();
   private Duration now = Duration.ZERO;
+  private KnockAnswer ports = KnockAnswer.NONE;
   private final ClusterView viewOfA = view("a", 1);
   private final ClusterView viewOfB = view("b", 2);
   private final MembershipService a = registrar(viewOfA, 1);
@@ -86,6 +92,7 @@ class MembershipServiceTest {
       now = now.plusSeconds(1);
       awake.forEach(MembershipService::refreshTopology);
       heartbeats.run();
+      awake.forEach(it -> it.knockAtUnheardWorkers(_ -> CompletableFuture.completedFuture(ports)));
       awake.forEach(membershipService -> membershipService.declareSilentNodesDead(Runnable::run));
     }
   }
@@ -119,9 +126,11 @@ class MembershipServiceTest {
   void aWorkerIsSilentWhileItsHeartbeatIsOverdueAndTheCatalogHearsNothingOfIt() {
     long version = catalog.topology().version();
     tick(1, workers);
-    tick(1, workers.subList(0, 2));
+    IntStream.range(0, 2).forEach(_ -> a.judgeSilence());
     assertThat(health()).containsOnly("quick");
-    tick(1, workers.subList(0, 2));
+
+    beat(a, workers.subList(0, 2));
+    a.judgeSilence();
     assertThat(health()).containsExactly("quick", "quick", "silent");
     assertThat(a.loadMonitor().isSilent(workers.get(2).worker())).isTrue();
     beat(a, workers);
@@ -146,7 +155,7 @@ class MembershipServiceTest {
 
   @Test
   void aWorkerThatOnlyOtherCoordinatorsHearIsNotSilentForEver() {
-    tick(13, workers.subList(0, 2));
+    tick(24, workers.subList(0, 2));
     assertThat(health()).containsOnly("quick");
   }
 
@@ -194,6 +203,63 @@ class MembershipServiceTest {
     assertThat(catalog.topology().coordinators())
         .extracting(RegisteredCoordinator::alive)
         .containsExactly(true, false);
+  }
+
+  @Test
+  void heartbeatsThatAreOftenLateRaiseNoAlarmWhileALongerGapStillDoes() {
+    Random random = new Random(1);
+    int[] due = new int[workers.size()];
+    for (int tick = 0; tick < 1000; tick++) {
+      for (int i = 0; i < due.length; i++) {
+        if (due[i] == tick) {
+          beat(a, workers.subList(i, i + 1));
+          due[i] += 4 + random.nextInt(5);
+        }
+      }
+      a.judgeSilence();
+      assertThat(tick < 100 || !health().contains("silent")).as("at tick %d", tick).isTrue();
+    }
+    tick(3, workers.subList(0, 2));
+    assertThat(health()).containsExactly("quick", "quick", "silent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REFUSED, 2", "NONE, 7", "ACCEPTED, 21"})
+  void whatAWorkersPortSaysDecidesHowLongItsSilenceMayLast(KnockAnswer answer, int seconds) {
+    ports = answer;
+    pass(1, List.of(a, b), () -> beatBoth(workers));
+    pass(seconds - 1, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));
+    assertThat(serving()).containsOnly(true);
+
+    pass(1, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));
+    assertThat(serving()).containsExactly(true, true, false);
+  }
+
+  @Test
+  void anEarlierPauseDoesNotDelayTheVerdictOnAMachineThatIsGone() {
+    ports = KnockAnswer.ACCEPTED;
+    pass(10, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));
+    pass(1, List.of(a, b), () -> beatBoth(workers));
+    ports = KnockAnswer.NONE;
+    pass(7, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));
+
+    assertThat(serving()).containsExactly(true, true, false);
+  }
+
+  @Test
+  void aCoordinatorWhoseFirewallRefusesEverythingDeclaresNobodyDead() {
+    reachable.clear();
+    ports = KnockAnswer.REFUSED;
+    pass(30, List.of(a, b), () -> beat(a, workers));
+
+    assertThat(serving()).containsOnly(true);
+  }
+
+  private void beatBoth(List<WorkerIncarnation> beating) {
+    List<Long> both = List.of(viewOfA.self().incarnation(), viewOfB.self().incarnation());
+    for (MembershipService to : List.of(a, b)) {
+      beating.forEach(worker -> to.heartbeat(worker, both, WorkerLoad.IDLE));
+    }
   }
 
   @Test

@@ -31,7 +31,7 @@ class RepairPlanTest {
   @Test
   void takesTheFirstRepairsUpToTheBudgetFromAllHolders() {
     RepairPlan plan =
-        RepairPlan.of(repairs(10, 25), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), 0);
+        RepairPlan.of(repairs(10, 25), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 0);
     assertThat(plan.transfers().values()).allSatisfy(files -> assertThat(files).hasSize(2));
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
@@ -39,13 +39,21 @@ class RepairPlanTest {
   }
 
   @Test
+  void aLaggingHolderSendsNothingThatAnotherCan() {
+    var budget = new RepairPlan.BandwidthBudget(_ -> 100);
+
+    assertThat(RepairPlan.of(repairs(4, 25), budget, Set.of(), A::equals, 0).transfers())
+        .containsOnlyKeys(new CopyRoute(B, C));
+  }
+
+  @Test
   void aFileLargerThanTheBudgetMovesAndFromAnotherHolderNextTime() {
     assertThat(
-            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), 0)
+            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 0)
                 .transfers())
         .containsOnlyKeys(new CopyRoute(A, C));
     assertThat(
-            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), 1)
+            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 1)
                 .transfers())
         .containsOnlyKeys(new CopyRoute(B, C));
   }

@@ -159,14 +159,13 @@ public final class RpcTransport implements AutoCloseable {
     return knock(peer).thenApply(answer -> answer == KnockAnswer.ACCEPTED);
   }
 
-  /** Whether the peer's machine answers that nothing listens there, as after a process's end. */
-  public CompletableFuture<Boolean> isRefusedBy(NodeAddress peer) {
-    return knock(peer).thenApply(answer -> answer == KnockAnswer.REFUSED);
-  }
-
-  private enum KnockAnswer {
+  /** What a peer's machine says to a new TCP connection. */
+  public enum KnockAnswer {
+    /** The process is there, even if it is paused. */
     ACCEPTED,
+    /** Nothing listens, as after the process's end. */
     REFUSED,
+    /** The machine is gone, or cut off. */
     NONE;
 
     static KnockAnswer of(ChannelFuture connected) {
@@ -179,7 +178,8 @@ public final class RpcTransport implements AutoCloseable {
     }
   }
 
-  private CompletableFuture<KnockAnswer> knock(NodeAddress peer) {
+  /** Opens a TCP connection, and closes it again at once. */
+  public CompletableFuture<KnockAnswer> knock(NodeAddress peer) {
     CompletableFuture<KnockAnswer> answer = new CompletableFuture<>();
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);

@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation.shim;
 
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
@@ -37,9 +38,13 @@ public final class TransportShims {
     return CompletableFuture.completedFuture(caller.network().connects(caller.name(), peer.host()));
   }
 
-  public static CompletableFuture<Boolean> isRefusedBy(RpcTransport real, NodeAddress peer) {
+  public static CompletableFuture<KnockAnswer> knock(RpcTransport real, NodeAddress peer) {
     SimulatedProcess caller = SimulationEventLoop.current().running();
-    return CompletableFuture.completedFuture(caller.network().refuses(caller.name(), peer.host()));
+    if (caller.network().refuses(caller.name(), peer.host())) {
+      return CompletableFuture.completedFuture(KnockAnswer.REFUSED);
+    }
+    return probe(real, peer)
+        .thenApply(accepted -> accepted ? KnockAnswer.ACCEPTED : KnockAnswer.NONE);
   }
 
   public static CompletableFuture<Void> caughtUp(RpcTransport real) {

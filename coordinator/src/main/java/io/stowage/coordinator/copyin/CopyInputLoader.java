@@ -95,7 +95,7 @@ public final class CopyInputLoader {
         workers.stream()
             .filter(
                 id ->
-                    execution.clusterLoad().isSilent(id) || execution.clusterLoad().isCordoned(id))
+                    execution.clusterLoad().isLagging(id) || execution.clusterLoad().isCordoned(id))
             .toList();
     if (away.size() < workers.size()) {
       workers.removeAll(away);

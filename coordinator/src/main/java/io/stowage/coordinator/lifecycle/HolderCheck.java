@@ -1,5 +1,10 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.model.table.DataFile;
+import io.stowage.protocol.engine.ClusterLoad;
+import java.util.function.BiFunction;
+import java.util.TreeSet;
+import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -25,32 +30,58 @@ import java.util.function.Predicate;
 record HolderCheck(
     AttemptExecution execution, ClusterTopology topology, StatementCancellation cancellation) {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
-  private static final Duration WATCH = Duration.ofMillis(250);
+  private static final Duration WATCH = Duration.ofMillis(100);
+  private static final Duration LEAST_PATIENCE = Duration.ofMillis(300);
+
+  /** 10 MB/s. */
+  private static final long COPIED_BYTES_PER_MILLI = 10_000;
 
   /** Whether two machines answer for each of these lists of holders. */
   boolean areSafe(List<List<WorkerId>> holderLists) {
-    Set<WorkerId> silent = silentAmong(holderLists, _ -> false);
+    Set<WorkerId> silent = silentAmong(holderLists, (_, _) -> Set.of());
     return holderLists.stream()
         .allMatch(holders -> areEnough(Sets.difference(Set.copyOf(holders), silent)));
   }
 
   /**
-   * The holders that do not answer, of files that can be copied again. One that the cluster knows
-   * to be silent is not waited for, as long as its files have other holders and machines to go to.
+   * The holders that do not answer, of files that can be copied again. As long as its files have
+   * other holders and machines to go to, a holder is not waited for if the cluster knows it to be silent.
+   *
+   * @param impatient whether one is also given up once copying its files would have taken no longer
+   *     than the wait for it has
    */
-  Set<WorkerId> silentAmongReplaceable(List<List<WorkerId>> holderLists) {
-    Predicate<WorkerId> isSilent = execution.clusterLoad()::isSilent;
+  Set<WorkerId> silentAmongReplaceable(List<DataFile> files, boolean impatient) {
+    List<List<WorkerId>> holderLists = files.stream().map(DataFile::holders).distinct().toList();
+    ClusterLoad load = execution.clusterLoad();
     return silentAmong(
         holderLists,
-        holder ->
-            isSilent.test(holder)
-                && holderLists.stream().noneMatch(holders -> holders.stream().allMatch(isSilent))
-                && areEnough(Sets.filter(topology.workers().keySet(), id -> !isSilent.test(id))));
+        (unanswered, waited) -> {
+          Set<WorkerId> hopeless = new TreeSet<>(Sets.filter(unanswered, load::isSilent));
+          if (impatient && waited.compareTo(LEAST_PATIENCE) >= 0) {
+            Map<WorkerId, Long> bytes = bytesByHolder(files);
+            unanswered.stream()
+                .filter(holder -> !load.networkMayDelay(holder))
+                .filter(holder -> bytes.getOrDefault(holder, 0L) <= waited.toMillis() * COPIED_BYTES_PER_MILLI)
+                .forEach(hopeless::add);
+          }
+          Predicate<WorkerId> isAway = id -> hopeless.contains(id) || load.isSilent(id);
+          return !hopeless.isEmpty()
+                  && holderLists.stream().noneMatch(holders -> holders.stream().allMatch(isAway))
+                  && areEnough(Sets.filter(topology.workers().keySet(), isAway.negate()::test))
+              ? hopeless
+              : Set.of();
+        });
+  }
+
+  private static Map<WorkerId, Long> bytesByHolder(List<DataFile> files) {
+    Map<WorkerId, Long> bytes = new HashMap<>();
+    files.forEach(file -> file.holders().forEach(it -> bytes.merge(it, file.size(), Long::sum)));
+    return bytes;
   }
 
   /** Waits only until two machines have answered for each list, or all its holders have failed. */
   private Set<WorkerId> silentAmong(
-      List<List<WorkerId>> holderLists, Predicate<WorkerId> isHopeless) {
+      List<List<WorkerId>> holderLists, BiFunction<Set<WorkerId>, Duration, Set<WorkerId>> hopelessAmong) {
     Map<WorkerId, CompletableFuture<Boolean>> pings = new TreeMap<>();
     List<CompletableFuture<Void>> settled = new ArrayList<>();
     for (List<WorkerId> holders : holderLists) {
@@ -72,15 +103,13 @@ record HolderCheck(
       settled.add(enough);
     }
     CompletableFuture<Boolean> all = FutureCombinators.allOf(settled).thenApply(_ -> true);
-    for (long waits = PATIENCE.dividedBy(WATCH);
-        waits > 0 && !cancellation.await(all, false, WATCH);
-        waits--) {
-      pings.forEach(
-          (holder, ping) -> {
-            if (!ping.isDone() && isHopeless.test(holder)) {
-              ping.complete(false);
-            }
-          });
+    for (Duration waited = WATCH;
+        waited.compareTo(PATIENCE) <= 0 && !cancellation.await(all, false, WATCH);
+        waited = waited.plus(WATCH)) {
+      Set<WorkerId> unanswered = Set.copyOf(Maps.filterValues(pings, it -> !it.isDone()).keySet());
+      Maps.filterKeys(pings, hopelessAmong.apply(unanswered, waited)::contains)
+          .values()
+          .forEach(ping -> ping.complete(false));
     }
     boolean inTime = all.isDone();
     return Set.copyOf(Maps.filterValues(pings, ping -> !ping.getNow(inTime)).keySet());

@@ -72,7 +72,7 @@ record OutputCommitter(
         new RestartedHolders(attemptContext.attempt(), attemptContext.execution(), cancellation);
     while (true) {
       cancellation.check();
-      Set<WorkerId> silent = silentHolders(change);
+      Set<WorkerId> silent = silentHolders(change, recopies == 0);
       RestartedHolders.Confirmed answered =
           restarted.confirm(
               change.files().stream().map(file -> without(silent, file)).toList(),
@@ -122,10 +122,10 @@ record OutputCommitter(
         .isPresent();
   }
 
-  private Set<WorkerId> silentHolders(TableChange change) {
+  private Set<WorkerId> silentHolders(TableChange change, boolean impatient) {
     return new HolderCheck(
             attemptContext.execution(), context.clusterView().topology(), cancellation)
-        .silentAmongReplaceable(change.files().stream().map(DataFile::holders).distinct().toList());
+        .silentAmongReplaceable(change.files(), impatient);
   }
 
   private static DataFile without(Set<WorkerId> workers, DataFile file) {
@@ -232,7 +232,7 @@ record OutputCommitter(
                             .formatted(file.id())));
     int missing = Math.max(1, Copyset.COPIES - sound.size());
     List<WorkerId> untried =
-        topology.spares(sound, missing, isTrusted.and(id -> !failedTargets.contains(id)));
+        topology.spares(sound, missing, isTrusted.and(id -> !failedTargets.contains(id) && !attemptContext.execution().clusterLoad().isLagging(id)));
     List<WorkerId> targets =
         untried.isEmpty() ? topology.spares(sound, missing, isTrusted) : untried;
 

@@ -7,4 +7,9 @@ import io.stowage.model.table.WorkerId;
 public interface WorkerApiProvider {
   /** Never fails. If the worker is unknown, the calls to it fail. */
   WorkerApi link(WorkerId worker);
+
+  /** As {@link WorkerDirectory#isLagging}. */
+  default boolean isLagging(WorkerId worker) {
+    return false;
+  }
 }

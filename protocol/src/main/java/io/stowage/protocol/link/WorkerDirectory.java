@@ -28,4 +28,9 @@ public interface WorkerDirectory {
   default boolean isSilent(WorkerId worker) {
     return false;
   }
+
+  /** Whether that reply called it silent or slow, so that no write should wait for it alone. */
+  default boolean isLagging(WorkerId worker) {
+    return false;
+  }
 }

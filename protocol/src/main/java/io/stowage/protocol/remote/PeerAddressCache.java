@@ -17,6 +17,7 @@ public final class PeerAddressCache implements WorkerDirectory {
 
   private volatile Set<WorkerId> dead = Set.of();
   private volatile Set<WorkerId> silent = Set.of();
+  private volatile Set<WorkerId> slow = Set.of();
 
   private record Entry(String text, NodeAddress address) {}
 
@@ -43,6 +44,16 @@ public final class PeerAddressCache implements WorkerDirectory {
   /** Replaces the set of workers whose heartbeats are overdue. */
   public void noteSilent(List<WorkerId> workers) {
     silent = Set.copyOf(workers);
+  }
+
+  @Override
+  public boolean isLagging(WorkerId worker) {
+    return silent.contains(worker) || slow.contains(worker);
+  }
+
+  /** Replaces the set of workers that are much slower than the others. */
+  public void noteSlow(List<WorkerId> workers) {
+    slow = Set.copyOf(workers);
   }
 
   void learn(StageProto.WorkerAddress peer) {

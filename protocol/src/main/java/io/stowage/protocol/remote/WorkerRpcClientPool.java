@@ -51,6 +51,11 @@ public final class WorkerRpcClientPool implements WorkerApiProvider, AutoCloseab
   }
 
   @Override
+  public boolean isLagging(WorkerId worker) {
+    return directory.isLagging(worker);
+  }
+
+  @Override
   public void close() {
     watch.shutdownNow();
   }

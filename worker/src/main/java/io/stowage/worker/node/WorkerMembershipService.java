@@ -158,6 +158,7 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
     replyListener.accept(status);
     peers.noteDead(status.deadWorkers());
     peers.noteSilent(status.silentWorkers());
+    peers.noteSlow(status.slowWorkers());
     if (!status.current()) {
       membership.join().declaredDead(member);
       membershipRoutine.wake();

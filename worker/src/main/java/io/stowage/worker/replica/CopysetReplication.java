@@ -37,7 +37,7 @@ import java.util.stream.Stream;
  * to repair. Each worker that has received the files passes them on too, so a table that is
  * replicated on 600 workers reaches them all in ten steps.
  *
- * <p>A target that falls silent becomes the last spare. So it is waited for only if no other worker
+ * <p>A copy on its way to a worker that lags does not keep a quick one from being sent its own, and a target that falls silent becomes the last spare. So neither is waited for if another worker
  * can give the files their second machine, or their second rack.
  *
  * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
@@ -101,8 +101,8 @@ final class CopysetReplication {
     this.files = files;
     this.policy = destination.policy();
     Set<WorkerId> seen = new HashSet<>(Set.of(self));
-    this.members = new ArrayDeque<>(destination.copies().stream().filter(seen::add).toList());
-    this.spares = new ArrayDeque<>(destination.spares().stream().filter(seen::add).toList());
+    this.members = new ArrayDeque<>(sender.laggingLast(destination.copies().stream().filter(seen::add)));
+    this.spares = new ArrayDeque<>(sender.laggingLast(destination.spares().stream().filter(seen::add)));
     this.needed = !members.isEmpty() || !spares.isEmpty();
     interruptible.addAll(members);
     holders.add(self);
@@ -163,20 +163,19 @@ final class CopysetReplication {
   /**
    * Called when the second replica is overdue. It tries one more worker, unless chunks are still
    * being accepted or the link is busy, in which case another transfer would only add to the
-   * congestion. A member that is still computing is sent the bytes first. Returns whether to check
-   * again later.
+   * congestion. A member that is still computing is sent the bytes first.
    */
-  boolean tryAnotherTarget() {
+  void tryAnotherTarget() {
     Runnable next;
     synchronized (this) {
       Deque<WorkerId> candidates = members.isEmpty() ? spares : members;
-      if (!lacksSecond() || (candidates.isEmpty() && offers.isEmpty())) {
-        return false;
+      if (second.isDone() || !lacksSecond() || (candidates.isEmpty() && offers.isEmpty())) {
+        return;
       }
       long before = chunksSeen;
       chunksSeen = asked.stream().mapToLong(sender::chunksAcceptedBy).sum();
       if (chunksSeen > before || sender.linkIsBusy()) {
-        return true;
+        return;
       }
       if (offers.isEmpty()) {
         Hop hop = open(self, candidates.removeFirst(), TransferPriority.FOREGROUND);
@@ -187,7 +186,28 @@ final class CopysetReplication {
       }
     }
     next.run();
-    return true;
+  }
+
+  /** Turns to quick workers if an awaited one has begun to lag. */
+  void passOverLaggingTargets() {
+    if (!second.isDone() && awaitsLaggingTarget()) {
+      nextHops().forEach(this::send);
+    }
+  }
+
+  private synchronized boolean awaitsLaggingTarget() {
+    return awaitedTargets().anyMatch(sender::isLagging);
+  }
+
+  private Stream<WorkerId> awaitedTargets() {
+    return underWay.stream()
+        .filter(hop -> hop.priority() == TransferPriority.FOREGROUND)
+        .map(Hop::to);
+  }
+
+  /** The awaited targets that should be as quick as the candidate. */
+  private Stream<WorkerId> rivalsOf(WorkerId candidate) {
+    return awaitedTargets().filter(to -> !sender.isLagging(to) || sender.isLagging(candidate));
   }
 
   private Hop open(WorkerId from, WorkerId to, TransferPriority priority) {
@@ -209,16 +229,11 @@ final class CopysetReplication {
   private boolean awaitsAnotherRack() {
     return holders.size() > 1
         && policy.writersRack().containsAll(holders.subList(1, holders.size()))
-        && underWay.stream()
-            .anyMatch(
-                hop ->
-                    hop.priority() == TransferPriority.FOREGROUND
-                        && !policy.writersRack().contains(hop.to()));
+        && !awaitedTargets().allMatch(policy.writersRack()::contains);
   }
 
-  private boolean needsForegroundCopy() {
-    return lacksSecond()
-        && underWay.stream().noneMatch(hop -> hop.priority() == TransferPriority.FOREGROUND);
+  private boolean needsForegroundCopyOn(WorkerId candidate) {
+    return lacksSecond() && rivalsOf(candidate).findAny().isEmpty();
   }
 
   /** Whether a member would be the first outside the writer's rack to have or await the files. */
@@ -226,9 +241,7 @@ final class CopysetReplication {
     Stream<WorkerId> others =
         Stream.concat(
             holders.stream().skip(1),
-            underWay.stream()
-                .filter(hop -> hop.priority() == TransferPriority.FOREGROUND)
-                .map(Hop::to));
+rivalsOf(member));
     return !policy.writersRack().contains(member)
         && others.allMatch(policy.writersRack()::contains);
   }
@@ -236,7 +249,7 @@ final class CopysetReplication {
   private synchronized List<Hop> nextHops() {
     List<Hop> hops = new ArrayList<>();
     if (task.isWorthRepeating(1)) {
-      for (WorkerId member : members.stream().filter(offered::add).toList()) {
+      for (WorkerId member : members.stream().filter(it -> !sender.isLagging(it)).filter(offered::add).toList()) {
         members.remove(member);
         offers.put(member, new CompletableFuture<>());
         hops.add(open(new Hop(self, member, TransferPriority.FOREGROUND, true)));
@@ -245,7 +258,7 @@ final class CopysetReplication {
     while (!idleSenders.isEmpty() && !members.isEmpty()) {
       WorkerId member = members.getFirst();
       boolean mayWait =
-          policy.thirdMayWait() && !needsForegroundCopy() && !isFirstInAnotherRack(member);
+          policy.thirdMayWait() && !needsForegroundCopyOn(member) && !isFirstInAnotherRack(member);
       if (mayWait && !offered.isEmpty() && (lacksSecond() || awaitsAnotherRack())) {
         // It stays in the queue, since the other member may decline too.
         break;
@@ -259,7 +272,7 @@ final class CopysetReplication {
                   mayWait && mayComputeLater.remove(member))));
     }
     for (WorkerId spare : List.copyOf(spares)) {
-      if (needsForegroundCopy()
+      if (needsForegroundCopyOn(spare)
           || (isFirstInAnotherRack(spare)
               && members.stream().noneMatch(this::isFirstInAnotherRack))) {
         spares.remove(spare);

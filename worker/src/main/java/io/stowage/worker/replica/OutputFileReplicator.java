@@ -29,6 +29,8 @@ import java.util.stream.Stream;
 public final class OutputFileReplicator {
   private static final long PATIENCE_MILLIS = 1500;
 
+  private static final long WATCH_MILLIS = 250;
+
   /** A member is taken for slow if it falls below this, about 30 Mbit/s. */
   private static final long SLOW_BYTES_PER_MILLI = 4000;
 
@@ -103,10 +105,12 @@ public final class OutputFileReplicator {
     }
     sendBatch.dispatch(sender);
     long bytes = requests.stream().mapToLong(Request::bytes).sum();
+    long patienceMillis = PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI;
     watch(
         all,
         FutureCombinators.allOf(requests.stream().map(Request::durable).toList()),
-        PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI);
+        patienceMillis / WATCH_MILLIS,
+        1);
   }
 
   private DurableFiles durable(List<FileId> ids, List<CopysetReplication> replications) {
@@ -119,19 +123,24 @@ public final class OutputFileReplicator {
         replications.stream().mapToLong(CopysetReplication::replicaBytes).sum());
   }
 
-  /** Each time the timeout passes without a second replica, one more worker may be tried. */
+  /**
+   * Looks for lagging targets until the files are durable. After every {@code patience} looks, one
+   * more worker may be tried all the same.
+   */
   private static void watch(
-      List<CopysetReplication> replications, CompletableFuture<Void> durable, long patienceMillis) {
+      List<CopysetReplication> replications, CompletableFuture<Void> durable, long patience, long look) {
     var _ =
         durable
             .handle((_, _) -> true)
-            .completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS)
-            .thenRun(
-                () -> {
-                  List<CopysetReplication> trying =
-                      replications.stream().filter(CopysetReplication::tryAnotherTarget).toList();
-                  if (!trying.isEmpty()) {
-                    watch(trying, durable, patienceMillis);
+            .completeOnTimeout(false, WATCH_MILLIS, TimeUnit.MILLISECONDS)
+            .thenAccept(
+                isDone -> {
+                  if (!isDone) {
+                    replications.forEach(CopysetReplication::passOverLaggingTargets);
+                    if (look % patience == 0) {
+                      replications.forEach(CopysetReplication::tryAnotherTarget);
+                    }
+                    watch(replications, durable, patience, look + 1);
                   }
                 });
   }

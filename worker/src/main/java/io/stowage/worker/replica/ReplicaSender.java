@@ -1,5 +1,6 @@
 package io.stowage.worker.replica;
 
+import java.util.stream.Stream;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -206,6 +207,17 @@ public final class ReplicaSender implements AutoCloseable {
   /** How many chunks, of any files, a worker has accepted from this one. */
   long chunksAcceptedBy(WorkerId worker) {
     return taken.getOrDefault(worker, 0L);
+  }
+
+  boolean isLagging(WorkerId worker) {
+    return workers.isLagging(worker);
+  }
+
+  /** Keeps the order of the others, and of those that lag. */
+  List<WorkerId> laggingLast(Stream<WorkerId> targets) {
+    Map<Boolean, List<WorkerId>> lagging =
+        targets.collect(Collectors.partitioningBy(this::isLagging));
+    return Stream.of(false, true).map(lagging::get).flatMap(List::stream).toList();
   }
 
   boolean linkIsBusy() {

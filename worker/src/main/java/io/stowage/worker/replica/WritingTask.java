@@ -58,7 +58,7 @@ public final class WritingTask {
     this.targets = commonTargets(task);
     this.sink =
         new StreamingFileSink(
-            store, sender, targets.stream().findFirst(), LinkUser.of(stage), this::mayCompute);
+            store, sender, sender.laggingLast(targets.stream()).stream().findFirst(), LinkUser.of(stage), this::mayCompute);
     this.runningClock = () -> System.nanoTime() - checkpoint.suspendedNanos();
     this.startedAt = runningClock.getAsLong();
   }

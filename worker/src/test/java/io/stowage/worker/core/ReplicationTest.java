@@ -2,6 +2,14 @@ package io.stowage.worker.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.stage.WriteDestination;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.stowage.protocol.link.WorkerApiProvider;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.SplittableRandom;
+import java.util.Set;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -52,6 +60,11 @@ class ReplicationTest {
   private final TestStageRunner stages = new TestStageRunner(engine, 7, ALL);
   private final List<WorkerId> senders = new CopyOnWriteArrayList<>();
   private volatile Predicate<WorkerId> cutOff = _ -> false;
+  private final Set<WorkerId> lagging = ConcurrentHashMap.newKeySet();
+
+  /** These take no chunks, and lag from the first one on. */
+  private final Set<WorkerId> stuck = ConcurrentHashMap.newKeySet();
+
   private final AtomicBoolean holdNextParcel = new AtomicBoolean();
   private final CompletableFuture<Void> gate = new CompletableFuture<>();
   @TempDir Path folder;
@@ -63,7 +76,7 @@ class ReplicationTest {
       workers.put(
           id,
           new Worker(
-              spec, to -> link(id, to), InstantSource.system(), OperatorObserverFactory.NONE));
+              spec, peersOf(id), InstantSource.system(), OperatorObserverFactory.NONE));
     }
   }
 
@@ -232,6 +245,37 @@ class ReplicationTest {
         .containsExactly(WRITER, ALL.get(1));
   }
 
+  /**
+   * Any targets but one lag, from the start or from their first chunk. A write that waits for one of
+   * them never ends if its second rack is at stake, and otherwise only after many timeouts.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})
+  void aWriteIsSafeOnTwoMachinesAndRacksWithoutItsLaggingTargets(int seed) {
+    var random = new SplittableRandom(seed);
+    List<WorkerId> targets = ALL.subList(1, 6);
+    WorkerId quick = targets.get(random.nextInt(targets.size()));
+    List<WorkerId> others = targets.stream().filter(it -> !it.equals(quick)).toList();
+    List<WorkerId> writersRack = others.stream().filter(_ -> random.nextInt(3) == 0).toList();
+    others.stream().filter(it -> !writersRack.contains(it)).forEach(stuck::add);
+    others.stream().filter(stuck::contains).filter(_ -> random.nextBoolean()).forEach(lagging::add);
+    int members = 1 + random.nextInt(2);
+    var destination =
+        new WriteDestination(
+            RoutingInterval.ALL,
+            0,
+            1,
+            targets.subList(0, members),
+            targets.subList(members, targets.size()),
+            new WriteDestination.CopyPolicy(random.nextBoolean(), writersRack));
+
+    DataFile file = stages.write(10, 1, destination).reports().getFirst().files().getFirst();
+
+    assertThat(file.holders())
+        .contains(WRITER, quick)
+        .allMatch(holder -> worker(holder).store().hasSynced(file.id()));
+  }
+
   private void assertReachesAll() {
     stages.write(100, ALL, List.of());
     DataFile file = stages.execution().finishCopies().join().getFirst();
@@ -241,6 +285,20 @@ class ReplicationTest {
 
   private Worker worker(WorkerId id) {
     return Objects.requireNonNull(workers.get(id));
+  }
+
+  private WorkerApiProvider peersOf(WorkerId from) {
+    return new WorkerApiProvider() {
+      @Override
+      public WorkerApi link(WorkerId to) {
+        return ReplicationTest.this.link(from, to);
+      }
+
+      @Override
+      public boolean isLagging(WorkerId worker) {
+        return lagging.contains(worker);
+      }
+    };
   }
 
   private WorkerApi link(WorkerId from, WorkerId to) {
@@ -255,6 +313,10 @@ class ReplicationTest {
               }
               if (arguments[0] instanceof FileTransferChunk chunk) {
                 senders.add(from);
+                if (stuck.contains(to)) {
+                  lagging.add(to);
+                  return new CompletableFuture<Void>();
+                }
                 if (holdNextParcel.getAndSet(false)) {
                   return gate.thenCompose(_ -> worker(to).store(chunk));
                 }

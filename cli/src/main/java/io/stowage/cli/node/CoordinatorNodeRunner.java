@@ -3,6 +3,10 @@ package io.stowage.cli.node;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.stowage.model.table.WorkerId;
+import java.util.HashMap;
+import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.coordinator.activity.EndedJobTotals;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
@@ -136,6 +140,21 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
     metrics.gauge("stowage_workers_up", "Workers that take tasks.", now.topology().up().size());
     metrics.gauge(
         "stowage_repairs_running", "Copies that repair has started.", now.repairsUnderWay());
+    addWorkerMetrics(metrics, now.workers());
+  }
+
+  private static void addWorkerMetrics(PrometheusMetrics metrics, Map<WorkerId, WorkerCondition> workers) {
+    Map<Labels, Double> speeds = new HashMap<>();
+    Map<Labels, Double> states = new HashMap<>();
+    workers.forEach(
+        (worker, condition) -> {
+          Labels name = Labels.of("worker", worker.name());
+          speeds.put(name, condition.speed());
+          states.put(
+              name.merge(Labels.of("health", condition.label(), "cause", condition.cause().orElse(""))), 1.0);
+        });
+    metrics.gauge("stowage_worker_speed", "Each worker's speed, where 1 is typical.", speeds);
+    metrics.gauge("stowage_worker_health", "1 for each worker's present health.", states);
   }
 
   private static WebResponse health(boolean up) {

@@ -59,8 +59,15 @@ final class PrometheusMetrics {
   }
 
   void gauge(String name, String help, Number value) {
-    var point = GaugeDataPointSnapshot.builder().value(value.doubleValue()).build();
-    add(GaugeSnapshot.builder().name(name).help(help).dataPoint(point).build());
+    gauge(name, help, Map.of(Labels.EMPTY, value.doubleValue()));
+  }
+
+  void gauge(String name, String help, Map<Labels, Double> values) {
+    GaugeSnapshot.Builder gauge = GaugeSnapshot.builder().name(name).help(help);
+    values.forEach(
+        (labels, value) ->
+            gauge.dataPoint(GaugeDataPointSnapshot.builder().labels(labels).value(value).build()));
+    add(gauge.build());
   }
 
   void counter(String name, String help, Number value) {

@@ -92,7 +92,10 @@ public final class MembershipService implements CoordinatorApi {
         var _ =
             knock
                 .apply(worker.spec().address())
-                .thenAccept(answer -> tracker.knocked(incarnation, answer, now))
+                .thenAccept(answer -> {
+tracker.knocked(incarnation, answer, now);
+loadMonitor.healthTracker().knocked(worker.id(), answer);
+})
                 .whenComplete((_, _) -> knocking.remove(incarnation));
       }
     }

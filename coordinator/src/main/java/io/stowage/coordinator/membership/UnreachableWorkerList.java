@@ -142,6 +142,11 @@ final class UnreachableWorkerList {
     }
   }
 
+  synchronized boolean isListed(WorkerId worker, long incarnation) {
+    Suspicion suspicion = suspicions.get(worker);
+    return suspicion != null && suspicion.incarnation == incarnation && suspicion.isListed();
+  }
+
   /** The listed workers, starting with those that the most attempts gave up. */
   synchronized List<WorkerId> listed(ToLongFunction<WorkerId> currentIncarnation) {
     return suspicions.entrySet().stream()

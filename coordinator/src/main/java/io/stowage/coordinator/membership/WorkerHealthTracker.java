@@ -1,5 +1,7 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
+import java.util.Optional;
 import com.google.common.collect.Comparators;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -48,6 +50,11 @@ final class WorkerHealthTracker {
   private record Observed(long incarnation, long heardAtTick, CordonState cordon, boolean silent) {}
 
   private final Map<WorkerId, Observed> observed = new ConcurrentHashMap<>();
+
+  /** What the port of each worker has last said since its last heartbeat. */
+  private final Map<WorkerId, KnockAnswer> ports = new ConcurrentHashMap<>();
+
+  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
   private volatile List<WorkerId> silentAtLastTick = List.of();
   private final WorkerSpeedEstimator speeds = new WorkerSpeedEstimator();
   private final HeartbeatGaps gaps = new HeartbeatGaps();
@@ -57,6 +64,8 @@ final class WorkerHealthTracker {
   synchronized void heard(WorkerId worker, long incarnation, WorkerLoad load) {
     heard(worker, incarnation, load.cordon());
     speeds.heard(worker, incarnation, load);
+    unreachable.heartbeat(worker);
+    ports.remove(worker);
   }
 
   private void heard(WorkerId worker, long incarnation, CordonState cordon) {
@@ -83,6 +92,7 @@ final class WorkerHealthTracker {
   synchronized void tick(ClusterTopology topology, Predicate<WorkerId> hasBusyLink) {
     ticks++;
     noteRegistrations(topology);
+    unreachable.retain(topology::serves);
     if (ticks % TICKS_PER_ESTIMATE == 0) {
       speeds.estimate(topology);
     }
@@ -125,6 +135,23 @@ final class WorkerHealthTracker {
 
   List<WorkerId> slowWorkers() {
     return speeds.slowWorkers();
+  }
+
+  void knocked(WorkerId worker, KnockAnswer answer) {
+    ports.put(worker, answer);
+  }
+
+  /** The part of health that heartbeats do not show, and that jobs report. */
+  UnreachableWorkerList unreachable() {
+    return unreachable;
+  }
+
+  WorkerCondition conditionOf(RegisteredWorker worker) {
+    return WorkerCondition.of(
+        worker,
+        healthOf(worker.id()),
+        Optional.ofNullable(ports.get(worker.id())),
+        unreachable.isListed(worker.id(), worker.incarnation()));
   }
 
   WorkerHealth healthOf(WorkerId worker) {

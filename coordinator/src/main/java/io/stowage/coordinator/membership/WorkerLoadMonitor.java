@@ -1,5 +1,6 @@
 package io.stowage.coordinator.membership;
 
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
@@ -28,7 +29,6 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
   private final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
   private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
-  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
   private final WorkerHealthTracker health = new WorkerHealthTracker();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
@@ -44,7 +44,6 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     note(saturated, worker, load.link().isSaturated() && !load.link().wasIdleSince(link(worker)));
     note(busy, worker, load.link().isBusy());
     loads.put(worker, load);
-    unreachable.heartbeat(worker);
   }
 
   private static void note(Set<WorkerId> workers, WorkerId worker, boolean isAmong) {
@@ -58,14 +57,17 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
     saturated.retainAll(loads.keySet());
     busy.retainAll(loads.keySet());
-    unreachable.retain(topology::serves);
   }
 
   WorkerHealthTracker healthTracker() {
     return health;
   }
 
-  public WorkerHealth health(WorkerId worker) {
+  public WorkerCondition condition(RegisteredWorker worker) {
+    return health.conditionOf(worker);
+  }
+
+  private WorkerHealth health(WorkerId worker) {
     return health.healthOf(worker);
   }
 
@@ -136,12 +138,12 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   @Override
   public void reportUnreachable(WorkerId worker, long incarnation, long attempt) {
-    unreachable.report(worker, incarnation, attempt);
+    health.unreachable().report(worker, incarnation, attempt);
   }
 
   @Override
   public List<WorkerId> recentlyUnreachable(ToLongFunction<WorkerId> currentIncarnation) {
-    return unreachable.listed(currentIncarnation);
+    return health.unreachable().listed(currentIncarnation);
   }
 
   /** The attempts whose files some writer is still copying. */
@@ -152,10 +154,10 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   @Override
   public void reportCutOff(
       WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
-    unreachable.reportCutOff(worker, incarnation, attempt, unreached);
+    health.unreachable().reportCutOff(worker, incarnation, attempt, unreached);
   }
 
   void probeUnreachable(WorkerApiProvider workers) {
-    unreachable.probe(workers);
+    health.unreachable().probe(workers);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.node;
 
+import com.google.common.collect.Maps;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -178,6 +179,7 @@ public final class CoordinatorNode implements AutoCloseable {
             localActivity.totals(),
             localActivity.jobTimes(),
             membership.topology(),
+            Maps.transformValues(membership.topology().workers(), membership.loadMonitor()::condition),
             localActivity.repairs().size()));
   }
 

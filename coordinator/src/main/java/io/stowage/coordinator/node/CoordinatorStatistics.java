@@ -1,5 +1,8 @@
 package io.stowage.coordinator.node;
 
+import io.stowage.model.table.WorkerId;
+import java.util.Map;
+import io.stowage.coordinator.membership.WorkerCondition;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.activity.EndedJobTotals;
@@ -14,4 +17,5 @@ public record CoordinatorStatistics(
     EndedJobTotals ended,
     HistogramSnapshot jobTimes,
     ClusterTopology topology,
+    Map<WorkerId, WorkerCondition> workers,
     int repairsUnderWay) {}

@@ -7,6 +7,7 @@ import static io.stowage.coordinator.systemtables.SystemTable.text;
 import static io.stowage.coordinator.systemtables.SystemTable.timestamp;
 import static io.stowage.coordinator.systemtables.SystemTable.truth;
 
+import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
@@ -32,7 +33,7 @@ import java.util.stream.Stream;
 final class ActivitySystemTables {
   record PlanRow(long job, String json) {}
 
-  record WorkerLoadRow(WorkerSpec worker, WorkerLoadMonitor load) {
+  record WorkerLoadRow(WorkerSpec worker, WorkerCondition condition, WorkerLoadMonitor load) {
     WorkerId id() {
       return worker.id();
     }
@@ -69,13 +70,13 @@ final class ActivitySystemTables {
               bigint(
                   "sent_bytes_per_second", row -> (long) row.load().sentBytesPerSecond(row.id())),
               nullableText("disk_error", row -> row.load().activity(row.id()).diskError()),
-              text("health", row -> row.load().health(row.id()).label()),
-              nullableText("health_cause", row -> row.load().health(row.id()).cause()),
-              measurement("speed", row -> row.load().speed(row.id()))),
+              text("health", row -> row.condition().label()),
+              nullableText("health_cause", row -> row.condition().cause()),
+              measurement("speed", row -> row.condition().speed())),
           (sources, _) ->
               sources.activity().view().topology().up().stream()
                   .map(
-                      worker -> new WorkerLoadRow(worker.spec(), sources.activity().workerLoad())));
+                      worker -> new WorkerLoadRow(worker.spec(), sources.activity().workerLoad().condition(worker), sources.activity().workerLoad())));
 
   static final SystemTable<ClusterLoadHistory.Row> LOAD_HISTORY =
       new SystemTable<>(

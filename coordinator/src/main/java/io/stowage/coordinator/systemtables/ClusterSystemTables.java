@@ -4,6 +4,8 @@ import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
 
+import io.stowage.coordinator.membership.WorkerLoadMonitor;
+import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.node.RegisteredCoordinator;
@@ -54,7 +56,8 @@ final class ClusterSystemTables {
       long cores,
       long memory,
       Optional<SoftwareRelease> release,
-      int clusterVersion) {}
+      int clusterVersion,
+Optional<WorkerCondition> condition) {}
 
   static final SystemTable<TableRow> TABLES =
       new SystemTable<>(
@@ -107,8 +110,10 @@ final class ClusterSystemTables {
               bigint(
                   "newest_version",
                   node -> node.release().map(SoftwareRelease::newestVersion).orElse(0)),
-              bigint("cluster_version", NodeRow::clusterVersion)),
-          (sources, _) -> nodes(sources.catalog()));
+              bigint("cluster_version", NodeRow::clusterVersion),
+nullableText("health", node -> node.condition().map(WorkerCondition::label)),
+nullableText("health_cause", node -> node.condition().flatMap(WorkerCondition::cause))),
+          (sources, _) -> nodes(sources.catalog(), sources.activity().workerLoad()));
 
   private ClusterSystemTables() {}
 
@@ -158,13 +163,13 @@ final class ClusterSystemTables {
             index -> byIndex.getOrDefault(index, new PartitionSummary(index, 0, 0, List.of())));
   }
 
-  private static Stream<NodeRow> nodes(Catalog catalog) {
+  private static Stream<NodeRow> nodes(Catalog catalog, WorkerLoadMonitor load) {
     ClusterTopology topology = catalog.topology();
     int version = topology.clusterVersion();
     return Stream.of(
             catalog.members().stream().map(each -> node(each, version)),
             topology.coordinators().stream().map(each -> node(each, version)),
-            topology.workers().values().stream().map(each -> node(each, version)))
+            topology.workers().values().stream().map(each -> node(each, version, load.condition(each))))
         .flatMap(nodes -> nodes);
   }
 
@@ -181,7 +186,7 @@ final class ClusterSystemTables {
         0,
         0,
         member.release(),
-        clusterVersion);
+        clusterVersion, Optional.empty());
   }
 
   private static NodeRow node(RegisteredCoordinator node, int clusterVersion) {
@@ -196,10 +201,10 @@ final class ClusterSystemTables {
         0,
         0,
         Optional.of(node.release()),
-        clusterVersion);
+        clusterVersion, Optional.empty());
   }
 
-  private static NodeRow node(RegisteredWorker worker, int clusterVersion) {
+  private static NodeRow node(RegisteredWorker worker, int clusterVersion, WorkerCondition condition) {
     WorkerSpec spec = worker.spec();
     String state =
         worker.state() == WorkerState.DEAD
@@ -216,6 +221,6 @@ final class ClusterSystemTables {
         spec.cores(),
         spec.memory(),
         Optional.of(spec.release()),
-        clusterVersion);
+        clusterVersion, Optional.of(condition));
   }
 }

@@ -115,7 +115,11 @@ class MembershipServiceTest {
   }
 
   private List<String> health() {
-    return workers.stream().map(member -> a.loadMonitor().health(member.worker()).label()).toList();
+    return workers.stream().map(member -> conditionOf(member).label()).toList();
+  }
+
+  private WorkerCondition conditionOf(WorkerIncarnation member) {
+    return a.loadMonitor().condition(catalog.topology().worker(member.worker()).orElseThrow());
   }
 
   private void announce(WorkerIncarnation member, CordonState cordon) {
@@ -224,15 +228,16 @@ class MembershipServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"REFUSED, 2", "NONE, 7", "ACCEPTED, 21"})
-  void whatAWorkersPortSaysDecidesHowLongItsSilenceMayLast(KnockAnswer answer, int seconds) {
+  @CsvSource({"REFUSED, 2, its process has ended", "NONE, 7, its machine does not answer", "ACCEPTED, 21, its process is paused"})
+  void whatAWorkersPortSaysDecidesHowLongItsSilenceMayLast(KnockAnswer answer, int seconds, String cause) {
     ports = answer;
     pass(1, List.of(a, b), () -> beatBoth(workers));
     pass(seconds - 1, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));
     assertThat(serving()).containsOnly(true);
 
     pass(1, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));
-    assertThat(serving()).containsExactly(true, true, false);
+    assertThat(health()).containsExactly("quick", "quick", "dead");
+    assertThat(conditionOf(workers.get(2)).cause()).contains(cause);
   }
 
   @Test

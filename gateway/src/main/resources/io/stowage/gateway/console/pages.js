@@ -286,7 +286,7 @@ async function advice() {
 
 async function nodes() {
   const [found, pending, loads, repairs] = await Promise.all([
-    query("SELECT * FROM system.nodes ORDER BY state = 'up', role, name LIMIT 10000"),
+    query("SELECT * FROM system.nodes ORDER BY state = 'up', health_cause IS NULL, role, name LIMIT 10000"),
     query('SELECT pending_copy_bytes FROM system.tables'),
     query('SELECT * FROM system.worker_load'),
     query(`SELECT * FROM system.repairs ORDER BY urgent DESC, running_ms DESC LIMIT ${MAX_ROWS}`),
@@ -295,14 +295,15 @@ async function nodes() {
   const ofLoad = (title, cell) => [title, (node) => (loadByName.has(node.name) ? cell(loadByName.get(node.name)) : '–')];
   const nodeState = (node) => {
     const error = loadByName.get(node.name)?.disk_error;
-    return error ? badge(`cannot write: ${error}`, 'bad') : stateOf(node);
+    if (error) return badge(`cannot write: ${error}`, 'bad');
+    return node.health_cause ? badge(`${node.health}: ${node.health_cause}`, node.health === 'dead' ? 'bad' : 'warn') : stateOf(node);
   };
   const roleTile = (label, role) => {
     const all = found.filter((node) => node.role === role);
     return [label, `${all.filter((node) => node.state === 'up').length} of ${all.length}`, 'are up'];
   };
   return [
-    heading('Nodes', 'Those that are not up come first'),
+    heading('Nodes', 'Those that are not up, or not well, come first'),
     tiles(roleTile('Workers', 'worker'), roleTile('Coordinators', 'coordinator'), roleTile('Catalog members', 'catalog'),
       ['Still to copy', bytes(sum(pending, 'pending_copy_bytes')), 'of the tables that you may see']),
     card('Repairs under way', list(repairs, 'No file is being copied to repair or move it.',
@@ -313,6 +314,7 @@ async function nodes() {
       ['Node', (node) => node.name], ['State', nodeState], ['Role', (node) => node.role], ['Machine', (node) => node.machine],
       ['Rack', (node) => node.rack || '–'], ['Address', (node) => code(node.address)], ['Build', (node) => code(node.build)],
       ofLoad('Busy cores', (load) => meter(load.busy_cores / load.cores, `${load.busy_cores} of ${load.cores}`)),
+      [...ofLoad('Speed', (load) => `${Math.round(100 * load.speed)}%`), 'number'],
       ofLoad('Link is full', (load) => meter(load.link_pressure, percent(load.link_pressure, 1))),
       [...ofLoad('Sends', (load) => perSecond(load.sent_bytes_per_second)), 'number'],
       figure('Memory', 'memory_bytes', (n) => (n ? bytes(n) : '–')))),

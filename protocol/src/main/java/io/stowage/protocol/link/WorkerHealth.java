@@ -1,6 +1,5 @@
 package io.stowage.protocol.link;
 
-import java.util.Optional;
 
 /**
  * What one coordinator believes of a worker's latest process. Whether that is dead is decided by
@@ -21,26 +20,5 @@ public record WorkerHealth(boolean silent, CordonState.Kind cordon, WorkerSpeed 
   /** Whether nothing should wait for this worker where another could do. */
   public boolean isLagging() {
     return silent || speed.isSlow();
-  }
-
-  /** Why the worker is not simply quick. */
-  public Optional<String> cause() {
-    if (cordon == CordonState.Kind.STOPPING) {
-      return Optional.of("it was told to stop");
-    } else if (silent) {
-      return Optional.of("its heartbeat is overdue");
-    } else if (isCordoned()) {
-      return Optional.of("an operator has cordoned it");
-    }
-    return speed.slowness().map(WorkerSpeed.Cause::description);
-  }
-
-  /** The word that users see. */
-  public String label() {
-    return switch (cordon) {
-      case NONE -> silent ? "silent" : speed.isSlow() ? "slow" : "quick";
-      case CORDONED -> silent ? "silent" : "cordoned";
-      case STOPPING -> "stopping";
-    };
   }
 }

@@ -29,6 +29,9 @@ public final class PaceMeter implements PaceSource {
   /** The longest delays are left out of the mean, so that a single pause is not slowness. */
   private static final double WAKINGS_COUNTED = 0.9;
 
+  /** Other threads only ever add to the time of the reference work, by emptying the caches. */
+  private static final double REFERENCES_COUNTED = 0.3;
+
   private final StolenTimeMeter stolen = new StolenTimeMeter();
   private final ReferenceWork reference = new ReferenceWork();
   private final PeriodicTask sleeper = new PeriodicTask("pace", this::wake);
@@ -61,7 +64,7 @@ public final class PaceMeter implements PaceSource {
         new WorkerPace(
             (wanted + trialWantedNanos) / 1e9,
             (tasks.obtainedNanos() + trialObtainedNanos) / 1e9,
-            referenceTimes.median() / 1e9,
+            referenceTimes.meanOfLeast(REFERENCES_COUNTED) / 1e9,
             wakeDelays.meanOfLeast(WAKINGS_COUNTED) / 1e9,
             roundTrips.median() / 1e9);
     trialWantedNanos = 0;

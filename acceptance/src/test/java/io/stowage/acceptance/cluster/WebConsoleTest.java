@@ -186,7 +186,8 @@ final class WebConsoleTest {
           .containsPattern("stowage_jobs_total\\{state=\"failed\"} [1-9]")
           .containsPattern("stowage_job_seconds_bucket\\{phase=\"running\",le=\"\\+Inf\"} [1-9]")
           .contains("stowage_sent_bytes_total ")
-          .contains("stowage_workers_up 3\n", "stowage_worker_speed{worker=", "stowage_worker_health{");
+          .contains(
+              "stowage_workers_up 3\n", "stowage_worker_speed{worker=", "stowage_worker_health{");
     }
     assertThat(CLUSTER.folder().resolve("logs/coordinator-0.log"))
         .content()

@@ -190,7 +190,8 @@ final class ShimmingClassLoader extends ClassLoader {
   /** For method references, such as {@code System::nanoTime}. */
   private ConstantDesc redirect(ConstantDesc argument) {
     if (argument instanceof DirectMethodHandleDesc target
-        && target.owner().packageName().startsWith("java.")) {
+        && (target.owner().packageName().startsWith("java.")
+            || target.owner().equals(describe(RpcTransport.class)))) {
       ClassDesc shim = shims.get(new MethodSignature(target.methodName(), target.invocationType()));
       if (shim != null) {
         return MethodHandleDesc.ofMethod(

@@ -4,10 +4,8 @@ import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
 
 import io.prometheus.metrics.model.snapshots.Labels;
-import io.stowage.model.table.WorkerId;
-import java.util.HashMap;
-import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.coordinator.activity.EndedJobTotals;
+import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.coordinator.node.CoordinatorStatistics;
@@ -20,6 +18,7 @@ import io.stowage.gateway.login.UserDirectory;
 import io.stowage.gateway.server.ConnectionLimits;
 import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.disk.OwnerOnlyFiles;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -27,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -143,7 +143,8 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
     addWorkerMetrics(metrics, now.workers());
   }
 
-  private static void addWorkerMetrics(PrometheusMetrics metrics, Map<WorkerId, WorkerCondition> workers) {
+  private static void addWorkerMetrics(
+      PrometheusMetrics metrics, Map<WorkerId, WorkerCondition> workers) {
     Map<Labels, Double> speeds = new HashMap<>();
     Map<Labels, Double> states = new HashMap<>();
     workers.forEach(
@@ -151,7 +152,9 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
           Labels name = Labels.of("worker", worker.name());
           speeds.put(name, condition.speed());
           states.put(
-              name.merge(Labels.of("health", condition.label(), "cause", condition.cause().orElse(""))), 1.0);
+              name.merge(
+                  Labels.of("health", condition.label(), "cause", condition.cause().orElse(""))),
+              1.0);
         });
     metrics.gauge("stowage_worker_speed", "Each worker's speed, where 1 is typical.", speeds);
     metrics.gauge("stowage_worker_health", "1 for each worker's present health.", states);

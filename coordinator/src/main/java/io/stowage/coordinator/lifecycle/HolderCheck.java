@@ -1,26 +1,26 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.model.table.DataFile;
-import io.stowage.protocol.engine.ClusterLoad;
-import java.util.function.BiFunction;
-import java.util.TreeSet;
-import java.util.HashMap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.link.FutureCombinators;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 
 /**
@@ -45,7 +45,8 @@ record HolderCheck(
 
   /**
    * The holders that do not answer, of files that can be copied again. As long as its files have
-   * other holders and machines to go to, a holder is not waited for if the cluster knows it to be silent.
+   * other holders and machines to go to, a holder is not waited for if the cluster knows it to be
+   * silent.
    *
    * @param impatient whether one is also given up once copying its files would have taken no longer
    *     than the wait for it has
@@ -61,7 +62,10 @@ record HolderCheck(
             Map<WorkerId, Long> bytes = bytesByHolder(files);
             unanswered.stream()
                 .filter(holder -> !load.networkMayDelay(holder))
-                .filter(holder -> bytes.getOrDefault(holder, 0L) <= waited.toMillis() * COPIED_BYTES_PER_MILLI)
+                .filter(
+                    holder ->
+                        bytes.getOrDefault(holder, 0L)
+                            <= waited.toMillis() * COPIED_BYTES_PER_MILLI)
                 .forEach(hopeless::add);
           }
           Predicate<WorkerId> isAway = id -> hopeless.contains(id) || load.isSilent(id);
@@ -81,7 +85,8 @@ record HolderCheck(
 
   /** Waits only until two machines have answered for each list, or all its holders have failed. */
   private Set<WorkerId> silentAmong(
-      List<List<WorkerId>> holderLists, BiFunction<Set<WorkerId>, Duration, Set<WorkerId>> hopelessAmong) {
+      List<List<WorkerId>> holderLists,
+      BiFunction<Set<WorkerId>, Duration, Set<WorkerId>> hopelessAmong) {
     Map<WorkerId, CompletableFuture<Boolean>> pings = new TreeMap<>();
     List<CompletableFuture<Void>> settled = new ArrayList<>();
     for (List<WorkerId> holders : holderLists) {

@@ -232,7 +232,13 @@ record OutputCommitter(
                             .formatted(file.id())));
     int missing = Math.max(1, Copyset.COPIES - sound.size());
     List<WorkerId> untried =
-        topology.spares(sound, missing, isTrusted.and(id -> !failedTargets.contains(id) && !attemptContext.execution().clusterLoad().isLagging(id)));
+        topology.spares(
+            sound,
+            missing,
+            isTrusted.and(
+                id ->
+                    !failedTargets.contains(id)
+                        && !attemptContext.execution().clusterLoad().isLagging(id)));
     List<WorkerId> targets =
         untried.isEmpty() ? topology.spares(sound, missing, isTrusted) : untried;
 

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -16,6 +15,7 @@ import io.stowage.protocol.remote.WorkerRpcClientPool;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
@@ -155,7 +155,7 @@ public final class ClusterMembership implements AutoCloseable {
   private boolean refusesPromptly(NodeAddress address) {
     return transport
         .knock(address)
-.thenApply(answer -> answer == KnockAnswer.REFUSED)
+        .thenApply(answer -> answer == KnockAnswer.REFUSED)
         .completeOnTimeout(false, REFUSAL_MILLIS, TimeUnit.MILLISECONDS)
         .join();
   }

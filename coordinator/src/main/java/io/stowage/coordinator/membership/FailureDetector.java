@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -8,6 +7,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -80,11 +80,10 @@ final class FailureDetector {
   }
 
   /**
-   * This coordinator seems isolated if most workers have gone quiet. It uses half the timeout. Otherwise the first worker to
-   * reach the full timeout would look like a single failure.
+   * This coordinator seems isolated if most workers have gone quiet. It uses half the timeout.
+   * Otherwise the first worker to reach the full timeout would look like a single failure.
    */
-  private static boolean seemsIsolated(
-      ClusterTopology topology, HeartbeatTracker tracker) {
+  private static boolean seemsIsolated(ClusterTopology topology, HeartbeatTracker tracker) {
     Set<Long> silent = tracker.silentLongerThan(TIMEOUT.dividedBy(2));
     List<RegisteredWorker> serving =
         topology.workers().values().stream().filter(RegisteredWorker::serves).toList();

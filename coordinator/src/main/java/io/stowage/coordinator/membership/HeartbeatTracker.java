@@ -1,16 +1,16 @@
 package io.stowage.coordinator.membership;
 
-import java.util.function.Function;
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import java.util.concurrent.ConcurrentHashMap;
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -27,11 +25,13 @@ import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.CatalogOrigin;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -92,10 +92,11 @@ public final class MembershipService implements CoordinatorApi {
         var _ =
             knock
                 .apply(worker.spec().address())
-                .thenAccept(answer -> {
-tracker.knocked(incarnation, answer, now);
-loadMonitor.healthTracker().knocked(worker.id(), answer);
-})
+                .thenAccept(
+                    answer -> {
+                      tracker.knocked(incarnation, answer, now);
+                      loadMonitor.healthTracker().knocked(worker.id(), answer);
+                    })
                 .whenComplete((_, _) -> knocking.remove(incarnation));
       }
     }
@@ -243,8 +244,7 @@ loadMonitor.healthTracker().knocked(worker.id(), answer);
   @Override
   public SilentNodeReport reportSilentNodes() {
     requireCatalogContact();
-    return new SilentNodeReport(
-        view.self().incarnation(), FailureDetector.seeminglyDead(tracker));
+    return new SilentNodeReport(view.self().incarnation(), FailureDetector.seeminglyDead(tracker));
   }
 
   /**

@@ -1,10 +1,10 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.link.WorkerSpeed;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerHealth;
+import io.stowage.protocol.link.WorkerSpeed;
 import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import java.util.Optional;
 
@@ -19,13 +19,17 @@ public record WorkerCondition(String label, Optional<String> cause, double speed
    * @param unreachable whether jobs leave it out, having failed to use it
    */
   static WorkerCondition of(
-      RegisteredWorker worker, WorkerHealth health, Optional<KnockAnswer> port, boolean unreachable) {
+      RegisteredWorker worker,
+      WorkerHealth health,
+      Optional<KnockAnswer> port,
+      boolean unreachable) {
     double speed = health.speed().relative();
     Optional<String> silence =
         port.map(WorkerCondition::describe).or(() -> Optional.of("its heartbeats are missing"));
     boolean isDead = worker.state() == WorkerState.DEAD;
     if (health.cordon() == CordonState.Kind.STOPPING) {
-      return new WorkerCondition(isDead ? "dead" : "stopping", Optional.of("it was told to stop"), speed);
+      return new WorkerCondition(
+          isDead ? "dead" : "stopping", Optional.of("it was told to stop"), speed);
     } else if (isDead || health.silent()) {
       return new WorkerCondition(isDead ? "dead" : "silent", silence, speed);
     } else if (health.isCordoned()) {

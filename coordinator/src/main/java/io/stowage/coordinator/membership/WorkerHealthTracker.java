@@ -1,7 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
-import java.util.Optional;
 import com.google.common.collect.Comparators;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -10,10 +8,12 @@ import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerHealth;
 import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
@@ -21,9 +21,10 @@ import java.util.function.Predicate;
 /**
  * Judges each worker's health from its heartbeats, at no cost to the catalog. Reading never blocks.
  *
- * <p>Say that a worker sends a heartbeat at 0 s and pauses at 0.5 s. The next one is half a
- * second overdue at 1.5 s, and the worker is then silent, unless such delays have become usual. If it resumes at 5 s, its first heartbeat makes it
- * heard again, with all that it had. Otherwise {@link FailureDetector} has it declared dead.
+ * <p>Say that a worker sends a heartbeat at 0 s and pauses at 0.5 s. The next one is half a second
+ * overdue at 1.5 s, and the worker is then silent, unless such delays have become usual. If it
+ * resumes at 5 s, its first heartbeat makes it heard again, with all that it had. Otherwise {@link
+ * FailureDetector} has it declared dead.
  *
  * <p>Time is counted in ticks, so a pause of this coordinator counts as one tick however long it
  * lasts. If most workers are overdue at once, the fault is more likely here, and none is silent.
@@ -43,7 +44,8 @@ final class WorkerHealthTracker {
    * A worker that has not been declared dead by then is heard by another coordinator. Jobs must not
    * wait for ever for a heartbeat, so their own calls decide from then on.
    */
-  private static final Duration LONGEST_SILENCE = FailureDetector.TIMEOUT_WHEN_PAUSED.plusSeconds(3);
+  private static final Duration LONGEST_SILENCE =
+      FailureDetector.TIMEOUT_WHEN_PAUSED.plusSeconds(3);
 
   private static final int TICKS_PER_ESTIMATE = 2;
 
@@ -97,13 +99,16 @@ final class WorkerHealthTracker {
       speeds.estimate(topology);
     }
     gaps.tick();
-    Duration patience = Comparators.max(SILENT_AFTER, TICK.multipliedBy(gaps.longestUsual() + UNUSUAL_TICKS));
+    Duration patience =
+        Comparators.max(SILENT_AFTER, TICK.multipliedBy(gaps.longestUsual() + UNUSUAL_TICKS));
     int serving = 0;
     Set<WorkerId> overdue = new HashSet<>();
     for (Map.Entry<WorkerId, Observed> entry : observed.entrySet()) {
       if (topology.serves(entry.getKey())) {
         serving++;
-        if (isOverdue(entry.getValue(), hasBusyLink.test(entry.getKey()) ? SILENT_AFTER_ON_BUSY_LINK : patience)) {
+        if (isOverdue(
+            entry.getValue(),
+            hasBusyLink.test(entry.getKey()) ? SILENT_AFTER_ON_BUSY_LINK : patience)) {
           overdue.add(entry.getKey());
         }
       }
@@ -125,8 +130,7 @@ final class WorkerHealthTracker {
 
   private boolean isOverdue(Observed worker, Duration patience) {
     Duration unheard = TICK.multipliedBy(ticks - worker.heardAtTick());
-    return unheard.compareTo(patience) > 0
-        && unheard.compareTo(LONGEST_SILENCE) <= 0;
+    return unheard.compareTo(patience) > 0 && unheard.compareTo(LONGEST_SILENCE) <= 0;
   }
 
   List<WorkerId> silentWorkers() {

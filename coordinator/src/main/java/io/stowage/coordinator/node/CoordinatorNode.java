@@ -179,7 +179,8 @@ public final class CoordinatorNode implements AutoCloseable {
             localActivity.totals(),
             localActivity.jobTimes(),
             membership.topology(),
-            Maps.transformValues(membership.topology().workers(), membership.loadMonitor()::condition),
+            Maps.transformValues(
+                membership.topology().workers(), membership.loadMonitor()::condition),
             localActivity.repairs().size()));
   }
 

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.node;
 
-import io.stowage.model.table.WorkerId;
-import java.util.Map;
-import io.stowage.coordinator.membership.WorkerCondition;
 import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.activity.EndedJobTotals;
+import io.stowage.coordinator.membership.WorkerCondition;
+import io.stowage.model.table.WorkerId;
+import java.util.Map;
 
 /**
  * A coordinator's figures for monitoring. They come from its memory, so they can be read while the

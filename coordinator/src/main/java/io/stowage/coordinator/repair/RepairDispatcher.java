@@ -85,8 +85,8 @@ final class RepairDispatcher {
                 .collect(Collectors.toSet());
     full.forEach(budget::exhaust);
     if (!urgent) {
-load.silentWorkers().forEach(budget::exhaust);
-}
+      load.silentWorkers().forEach(budget::exhaust);
+    }
 
     RepairPlan.of(queue.waiting(), budget, avoided, load::isLagging, round)
         .transfers()

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.repair;
 
-import java.util.function.Predicate;
 import com.google.common.collect.Iterables;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
@@ -83,7 +83,7 @@ record RepairPlan(Map<CopyRoute, List<DataFile>> transfers) {
                 .min(
                     Comparator.<CopyRoute, Boolean>comparing(failed::contains)
                         .thenComparing(each -> isLagging.test(each.from()))
-.thenComparingDouble(each -> budget.fullnessOf(each.from())))
+                        .thenComparingDouble(each -> budget.fullnessOf(each.from())))
                 .orElseThrow();
         if (budget.allows(route)) {
           budget.spend(route, file.size());

@@ -123,10 +123,14 @@ final class RepairTransfer {
     return ended;
   }
 
-  /** Gives the transfer up if it has taken too long, unless a busy link explains that. An urgent one takes another route as soon as either end is silent. */
+  /**
+   * Gives the transfer up if it has taken too long, unless a busy link explains that. An urgent one
+   * takes another route as soon as either end is silent.
+   */
   void cancelIfStuck(WorkerLoadMonitor load, Duration now) {
     Duration patience = LEAST_WAIT.plus(RepairSettings.timeFor(bytes(), SLOWEST_BYTES_PER_SECOND));
-    if (priority == TransferPriority.FOREGROUND && (load.isSilent(route.from()) || load.isSilent(route.to()))) {
+    if (priority == TransferPriority.FOREGROUND
+        && (load.isSilent(route.from()) || load.isSilent(route.to()))) {
       routeFailed = true;
       cancel();
     } else if (load.link(route.from()).isBusy() || load.link(route.to()).isBusy()) {

@@ -7,12 +7,12 @@ import static io.stowage.coordinator.systemtables.SystemTable.text;
 import static io.stowage.coordinator.systemtables.SystemTable.timestamp;
 import static io.stowage.coordinator.systemtables.SystemTable.truth;
 
-import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.activity.ClusterLoadHistory;
+import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
@@ -76,7 +76,11 @@ final class ActivitySystemTables {
           (sources, _) ->
               sources.activity().view().topology().up().stream()
                   .map(
-                      worker -> new WorkerLoadRow(worker.spec(), sources.activity().workerLoad().condition(worker), sources.activity().workerLoad())));
+                      worker ->
+                          new WorkerLoadRow(
+                              worker.spec(),
+                              sources.activity().workerLoad().condition(worker),
+                              sources.activity().workerLoad())));
 
   static final SystemTable<ClusterLoadHistory.Row> LOAD_HISTORY =
       new SystemTable<>(

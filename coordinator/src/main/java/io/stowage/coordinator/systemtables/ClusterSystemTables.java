@@ -4,8 +4,6 @@ import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
 
-import io.stowage.coordinator.membership.WorkerLoadMonitor;
-import io.stowage.coordinator.membership.WorkerCondition;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.node.RegisteredCoordinator;
@@ -16,6 +14,8 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.membership.WorkerCondition;
+import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -57,7 +57,7 @@ final class ClusterSystemTables {
       long memory,
       Optional<SoftwareRelease> release,
       int clusterVersion,
-Optional<WorkerCondition> condition) {}
+      Optional<WorkerCondition> condition) {}
 
   static final SystemTable<TableRow> TABLES =
       new SystemTable<>(
@@ -111,8 +111,9 @@ Optional<WorkerCondition> condition) {}
                   "newest_version",
                   node -> node.release().map(SoftwareRelease::newestVersion).orElse(0)),
               bigint("cluster_version", NodeRow::clusterVersion),
-nullableText("health", node -> node.condition().map(WorkerCondition::label)),
-nullableText("health_cause", node -> node.condition().flatMap(WorkerCondition::cause))),
+              nullableText("health", node -> node.condition().map(WorkerCondition::label)),
+              nullableText(
+                  "health_cause", node -> node.condition().flatMap(WorkerCondition::cause))),
           (sources, _) -> nodes(sources.catalog(), sources.activity().workerLoad()));
 
   private ClusterSystemTables() {}
@@ -169,7 +170,8 @@ nullableText("health_cause", node -> node.condition().flatMap(WorkerCondition::c
     return Stream.of(
             catalog.members().stream().map(each -> node(each, version)),
             topology.coordinators().stream().map(each -> node(each, version)),
-            topology.workers().values().stream().map(each -> node(each, version, load.condition(each))))
+            topology.workers().values().stream()
+                .map(each -> node(each, version, load.condition(each))))
         .flatMap(nodes -> nodes);
   }
 
@@ -186,7 +188,8 @@ nullableText("health_cause", node -> node.condition().flatMap(WorkerCondition::c
         0,
         0,
         member.release(),
-        clusterVersion, Optional.empty());
+        clusterVersion,
+        Optional.empty());
   }
 
   private static NodeRow node(RegisteredCoordinator node, int clusterVersion) {
@@ -201,10 +204,12 @@ nullableText("health_cause", node -> node.condition().flatMap(WorkerCondition::c
         0,
         0,
         Optional.of(node.release()),
-        clusterVersion, Optional.empty());
+        clusterVersion,
+        Optional.empty());
   }
 
-  private static NodeRow node(RegisteredWorker worker, int clusterVersion, WorkerCondition condition) {
+  private static NodeRow node(
+      RegisteredWorker worker, int clusterVersion, WorkerCondition condition) {
     WorkerSpec spec = worker.spec();
     String state =
         worker.state() == WorkerState.DEAD
@@ -221,6 +226,7 @@ nullableText("health_cause", node -> node.condition().flatMap(WorkerCondition::c
         spec.cores(),
         spec.memory(),
         Optional.of(spec.release()),
-        clusterVersion, Optional.of(condition));
+        clusterVersion,
+        Optional.of(condition));
   }
 }

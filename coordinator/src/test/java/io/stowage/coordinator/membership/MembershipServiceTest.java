@@ -2,11 +2,6 @@ package io.stowage.coordinator.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.concurrent.CompletableFuture;
-import java.util.Random;
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.CoordinatorId;
@@ -19,6 +14,7 @@ import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
 import io.stowage.protocol.link.CordonState;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.wire.MembershipMessageCodec;
 import java.time.Duration;
@@ -28,9 +24,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Two coordinators and three workers, with the test's clock and the test's choice of who hears
@@ -228,8 +228,13 @@ class MembershipServiceTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"REFUSED, 2, its process has ended", "NONE, 7, its machine does not answer", "ACCEPTED, 21, its process is paused"})
-  void whatAWorkersPortSaysDecidesHowLongItsSilenceMayLast(KnockAnswer answer, int seconds, String cause) {
+  @CsvSource({
+    "REFUSED, 2, its process has ended",
+    "NONE, 7, its machine does not answer",
+    "ACCEPTED, 21, its process is paused"
+  })
+  void whatAWorkersPortSaysDecidesHowLongItsSilenceMayLast(
+      KnockAnswer answer, int seconds, String cause) {
     ports = answer;
     pass(1, List.of(a, b), () -> beatBoth(workers));
     pass(seconds - 1, List.of(a, b), () -> beatBoth(workers.subList(0, 2)));

@@ -31,7 +31,8 @@ class RepairPlanTest {
   @Test
   void takesTheFirstRepairsUpToTheBudgetFromAllHolders() {
     RepairPlan plan =
-        RepairPlan.of(repairs(10, 25), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 0);
+        RepairPlan.of(
+            repairs(10, 25), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 0);
     assertThat(plan.transfers().values()).allSatisfy(files -> assertThat(files).hasSize(2));
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
@@ -49,11 +50,21 @@ class RepairPlanTest {
   @Test
   void aFileLargerThanTheBudgetMovesAndFromAnotherHolderNextTime() {
     assertThat(
-            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 0)
+            RepairPlan.of(
+                    repairs(1, 900),
+                    new RepairPlan.BandwidthBudget(_ -> 100),
+                    Set.of(),
+                    _ -> false,
+                    0)
                 .transfers())
         .containsOnlyKeys(new CopyRoute(A, C));
     assertThat(
-            RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(_ -> 100), Set.of(), _ -> false, 1)
+            RepairPlan.of(
+                    repairs(1, 900),
+                    new RepairPlan.BandwidthBudget(_ -> 100),
+                    Set.of(),
+                    _ -> false,
+                    1)
                 .transfers())
         .containsOnlyKeys(new CopyRoute(B, C));
   }

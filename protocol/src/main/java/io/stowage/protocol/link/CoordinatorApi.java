@@ -93,7 +93,10 @@ public interface CoordinatorApi {
     }
   }
 
-  /** The incarnations of which a coordinator has heard nothing for so long that it takes them for dead. */
+  /**
+   * The incarnations of which a coordinator has heard nothing for so long that it takes them for
+   * dead.
+   */
   record SilentNodeReport(long coordinator, Set<Long> silent) {}
 
   /** Starts a new incarnation, which must report its inventory before it serves. */

@@ -1,6 +1,5 @@
 package io.stowage.protocol.link;
 
-
 /**
  * What one coordinator believes of a worker's latest process. Whether that is dead is decided by
  * all coordinators together, and recorded in the catalog.

@@ -37,8 +37,9 @@ import java.util.stream.Stream;
  * to repair. Each worker that has received the files passes them on too, so a table that is
  * replicated on 600 workers reaches them all in ten steps.
  *
- * <p>A copy on its way to a worker that lags does not keep a quick one from being sent its own, and a target that falls silent becomes the last spare. So neither is waited for if another worker
- * can give the files their second machine, or their second rack.
+ * <p>A copy on its way to a worker that lags does not keep a quick one from being sent its own, and
+ * a target that falls silent becomes the last spare. So neither is waited for if another worker can
+ * give the files their second machine, or their second rack.
  *
  * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
  * that does not goes back into the queue, and is treated as above. But if it could compute later,
@@ -101,8 +102,10 @@ final class CopysetReplication {
     this.files = files;
     this.policy = destination.policy();
     Set<WorkerId> seen = new HashSet<>(Set.of(self));
-    this.members = new ArrayDeque<>(sender.laggingLast(destination.copies().stream().filter(seen::add)));
-    this.spares = new ArrayDeque<>(sender.laggingLast(destination.spares().stream().filter(seen::add)));
+    this.members =
+        new ArrayDeque<>(sender.laggingLast(destination.copies().stream().filter(seen::add)));
+    this.spares =
+        new ArrayDeque<>(sender.laggingLast(destination.spares().stream().filter(seen::add)));
     this.needed = !members.isEmpty() || !spares.isEmpty();
     interruptible.addAll(members);
     holders.add(self);
@@ -238,10 +241,7 @@ final class CopysetReplication {
 
   /** Whether a member would be the first outside the writer's rack to have or await the files. */
   private boolean isFirstInAnotherRack(WorkerId member) {
-    Stream<WorkerId> others =
-        Stream.concat(
-            holders.stream().skip(1),
-rivalsOf(member));
+    Stream<WorkerId> others = Stream.concat(holders.stream().skip(1), rivalsOf(member));
     return !policy.writersRack().contains(member)
         && others.allMatch(policy.writersRack()::contains);
   }
@@ -249,7 +249,8 @@ rivalsOf(member));
   private synchronized List<Hop> nextHops() {
     List<Hop> hops = new ArrayList<>();
     if (task.isWorthRepeating(1)) {
-      for (WorkerId member : members.stream().filter(it -> !sender.isLagging(it)).filter(offered::add).toList()) {
+      for (WorkerId member :
+          members.stream().filter(it -> !sender.isLagging(it)).filter(offered::add).toList()) {
         members.remove(member);
         offers.put(member, new CompletableFuture<>());
         hops.add(open(new Hop(self, member, TransferPriority.FOREGROUND, true)));

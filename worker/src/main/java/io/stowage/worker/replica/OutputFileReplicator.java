@@ -128,7 +128,10 @@ public final class OutputFileReplicator {
    * more worker may be tried all the same.
    */
   private static void watch(
-      List<CopysetReplication> replications, CompletableFuture<Void> durable, long patience, long look) {
+      List<CopysetReplication> replications,
+      CompletableFuture<Void> durable,
+      long patience,
+      long look) {
     var _ =
         durable
             .handle((_, _) -> true)

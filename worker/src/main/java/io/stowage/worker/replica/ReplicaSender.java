@@ -1,6 +1,5 @@
 package io.stowage.worker.replica;
 
-import java.util.stream.Stream;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -33,6 +32,7 @@ import java.util.function.DoublePredicate;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends files to other workers in chunks. Small files share a chunk, so that the receiver syncs

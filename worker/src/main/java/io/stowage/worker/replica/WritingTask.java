@@ -58,7 +58,11 @@ public final class WritingTask {
     this.targets = commonTargets(task);
     this.sink =
         new StreamingFileSink(
-            store, sender, sender.laggingLast(targets.stream()).stream().findFirst(), LinkUser.of(stage), this::mayCompute);
+            store,
+            sender,
+            sender.laggingLast(targets.stream()).stream().findFirst(),
+            LinkUser.of(stage),
+            this::mayCompute);
     this.runningClock = () -> System.nanoTime() - checkpoint.suspendedNanos();
     this.startedAt = runningClock.getAsLong();
   }

@@ -2,16 +2,10 @@ package io.stowage.worker.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.model.layout.RoutingInterval;
-import io.stowage.model.stage.WriteDestination;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.stowage.protocol.link.WorkerApiProvider;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.SplittableRandom;
-import java.util.Set;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -20,6 +14,7 @@ import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.worker.core.TestStageRunner.Ran;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
@@ -35,7 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,6 +43,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Tests which worker sends how many chunks of replicas, among workers whose links the test observes
@@ -74,9 +74,7 @@ class ReplicationTest {
     for (WorkerId id : ALL) {
       WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 1, 64 << 20);
       workers.put(
-          id,
-          new Worker(
-              spec, peersOf(id), InstantSource.system(), OperatorObserverFactory.NONE));
+          id, new Worker(spec, peersOf(id), InstantSource.system(), OperatorObserverFactory.NONE));
     }
   }
 
@@ -246,8 +244,8 @@ class ReplicationTest {
   }
 
   /**
-   * Any targets but one lag, from the start or from their first chunk. A write that waits for one of
-   * them never ends if its second rack is at stake, and otherwise only after many timeouts.
+   * Any targets but one lag, from the start or from their first chunk. A write that waits for one
+   * of them never ends if its second rack is at stake, and otherwise only after many timeouts.
    */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11})

@@ -1,6 +1,5 @@
 package io.stowage.acceptance.simulation.shim;
 
-import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
@@ -8,6 +7,7 @@ import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcDispatcher;
 import io.stowage.protocol.rpc.RpcService;
 import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.rpc.RpcTransport.KnockAnswer;
 import io.stowage.protocol.rpc.TrafficClass;
 import java.time.Duration;
 import java.util.Optional;

@@ -4,10 +4,11 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.scheduler.Facts.Activity;
 import io.stowage.scheduler.Facts.Observation;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedSet;
-import java.util.Set;
 
 /** Tasks that a worker is sent in one message, and for which it answers at once. */
 public final class Batch<T> {
@@ -34,8 +35,8 @@ public final class Batch<T> {
   /** The share of its rows that repeat work which may yet be had from elsewhere. */
   final double hedgedShare;
 
-  /** The outputs on lagging workers that it was told to fetch, and that are being made again. */
-  final Set<TaskNode<T>> slowInputs = new LinkedHashSet<>();
+  /** The outputs that it may be waiting for, with their tasks' {@link TaskNode#chosenRun} then. */
+  final Map<TaskNode<T>, Integer> slowInputs = new LinkedHashMap<>();
 
   long rows;
   double charged;
@@ -115,7 +116,7 @@ public final class Batch<T> {
 
   private static double doubtOf(Observation seen) {
     return switch (seen.activity()) {
-      case WAITING -> 0;
+      case FETCHING, WAITING -> 0;
       case COMPUTING -> DOUBT_WHILE_COMPUTING;
       case UNEXPLAINED -> 1;
     };
@@ -127,7 +128,11 @@ public final class Batch<T> {
   }
 
   boolean isWaiting() {
-    return latest.activity() == Activity.WAITING;
+    return doubtOf(latest) == 0;
+  }
+
+  boolean isFetching() {
+    return latest.activity() == Activity.FETCHING;
   }
 
   boolean isStalled() {

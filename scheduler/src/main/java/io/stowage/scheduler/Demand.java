@@ -102,6 +102,7 @@ final class Demand<T> {
         && !task.isCovered()
         && (task.goal == Goal.READABLE
             || (task.goal == Goal.ENDED_ONCE && task.output == Output.NONE)
+            || (task.fetchedBy != null && task.fetchedBy.isRunning && task.fetchedBy.isFetching())
             || (task.hasWaiters() && isAnyStillWaiting(task.waiters()))
             || isAnyStillWaiting(task.stage.waiters));
   }

@@ -28,6 +28,8 @@ public interface Facts<T> {
 
   /** What a worker's heartbeats say of a batch. */
   enum Activity {
+    /** It waits for its input. */
+    FETCHING,
     /** It may be waiting for the network, as a second run would. */
     WAITING,
     /** It computes on a worker of normal speed, so if it is late, it is probably large. */

@@ -5,8 +5,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,7 +61,7 @@ final class Hedger<T> {
    */
   private double timeLeft(Batch<T> batch, long now) {
     WorkerAgenda<T> agenda = batch.agenda;
-    if (!batch.stage.isMostlyDone()) {
+    if (!batch.stage.isMostlyDone() || batch.size() == 0) {
       return 0;
     }
     double planned = agenda.plannedTimeThrough(batch);
@@ -69,9 +69,12 @@ final class Hedger<T> {
     if (batch.doubtfulTime() > GRACE + TIMES_EXPECTED * typical) {
       return Math.max(batch.doubtfulTime() - typical, planned - (double) agenda.served(now));
     }
-    return batch.isWaiting()
-        ? 0
-        : Math.min(planned - (double) agenda.served(now), planned - typical);
+    // Most others have had their input, so a lagging worker that still waits is itself to blame.
+    boolean isExcused =
+        batch.isWaiting()
+            && (!agenda.condition.isLagging()
+                || facts.isLimitedByLink(batch.first(), agenda.worker));
+    return isExcused ? 0 : Math.min(planned - (double) agenda.served(now), planned - typical);
   }
 
   /**
@@ -79,13 +82,15 @@ final class Hedger<T> {
    * has waited for as long as that would take, which at most doubles the shorter of the two waits.
    */
   List<Hedge<T>> ofInputs(Batch<T> reader, long now) {
-    if (!reader.isWaiting() || now - reader.startedAt < LEAST_GAIN) {
+    if (now - reader.startedAt < LEAST_GAIN) {
       return List.of();
     }
     List<Hedge<T>> hedges = new ArrayList<>();
     Map<List<Object>, List<TaskNode<T>>> byPart = new LinkedHashMap<>();
-    for (TaskNode<T> producer : laggingInputsOf(reader)) {
-      if (producer.runs.isEmpty() && !facts.isPinned(producer.subject)) {
+    for (TaskNode<T> producer : reader.slowInputs.keySet()) {
+      if (producer.output == TaskNode.Output.LAGGING
+          && producer.runs.isEmpty()
+          && !facts.isPinned(producer.subject)) {
         byPart
             .computeIfAbsent(List.of(producer.stage, producer.part), _ -> new ArrayList<>())
             .add(producer);
@@ -97,19 +102,20 @@ final class Hedger<T> {
     return hedges;
   }
 
-  Set<TaskNode<T>> laggingInputsOf(Batch<T> reader) {
-    Set<TaskNode<T>> lagging = new LinkedHashSet<>();
-    Set<StageNode<T>> wholeStages = new LinkedHashSet<>();
+  /** Notes the outputs that a batch is to fetch from lagging, silent or lost workers. */
+  void noteSlowInputs(Batch<T> reader) {
+    Set<StageNode<T>> wholeStages = new HashSet<>();
     for (TaskNode<T> task : reader.nodes) {
       for (Input<T> input : facts.inputsOf(task.subject)) {
-        if (input.isFetched()
-            && !input.stage().lagging.isEmpty()
-            && (input.positions().isPresent() || wholeStages.add(input.stage()))) {
-          lagging.addAll(Demand.among(input, input.stage().lagging));
+        StageNode<T> stage = input.stage();
+        if (input.isFetched() && (input.positions().isPresent() || wholeStages.add(stage))) {
+          for (Set<TaskNode<T>> slow : List.of(stage.lagging, stage.unreadable)) {
+            Demand.among(input, slow)
+                .forEach(it -> reader.slowInputs.putIfAbsent(it, it.chosenRun));
+          }
         }
       }
     }
-    return lagging;
   }
 
   /** Gives each task to the helper that would end it first. Empty unless all end in time. */

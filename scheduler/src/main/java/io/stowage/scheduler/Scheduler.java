@@ -69,7 +69,9 @@ public final class Scheduler<T> {
     }
   }
 
-  public void outputChanged(TaskNode<T> task, Output output) {
+  /** {@code run} is a number that differs for each of the task's outputs. */
+  public void outputChanged(TaskNode<T> task, Output output, int run) {
+    task.chosenRun = run;
     if (output != task.output) {
       if (task.output != Output.NONE) {
         fleet.forgetCandidates();
@@ -261,19 +263,29 @@ public final class Scheduler<T> {
     reviewLater(agenda, now);
   }
 
+  /** A reader is redirected only when all that it may be waiting for can be had elsewhere. */
   private void followSlowInputs(Batch<T> reader, long now) {
-    if (!reader.isWaiting()) {
+    if (!reader.isFetching()) {
       return;
     }
+    hedger.noteSlowInputs(reader);
     if (budget.allowsForSlow()) {
       hedger.ofInputs(reader, now).forEach(it -> start(it, Batch.Reason.SLOW_SENDER, now));
     }
-    if (!reader.slowInputs.isEmpty()
-        && reader.slowInputs.stream().allMatch(task -> task.output == Output.READABLE)) {
-      reader.slowInputs.clear();
+    boolean hasAnyMoved = false;
+    boolean isAnyAwaited = false;
+    for (var input : reader.slowInputs.entrySet()) {
+      TaskNode<T> producer = input.getKey();
+      hasAnyMoved |= producer.chosenRun != input.getValue();
+      isAnyAwaited |= !producer.output.isReadable() || producer.isCovered();
+      if (!producer.output.isReadable()) {
+        producer.fetchedBy = reader;
+        demand.open(producer);
+      }
+    }
+    if (hasAnyMoved && !isAnyAwaited) {
       decisions.add(new Decision.Redirect<>(reader));
     }
-    hedger.laggingInputsOf(reader).forEach(reader.slowInputs::add);
   }
 
   private void reviewLater(WorkerAgenda<T> agenda, long now) {
@@ -347,7 +359,7 @@ public final class Scheduler<T> {
     Batch<T> batch = new Batch<>(agenda, runs.tasks(), reason, now);
     agenda.started(batch);
     budget.started(batch);
-    batch.slowInputs.addAll(hedger.laggingInputsOf(batch));
+    hedger.noteSlowInputs(batch);
     decisions.add(new Decision.Start<>(batch));
     if (!agenda.hasReview) {
       reviewLater(agenda, now);

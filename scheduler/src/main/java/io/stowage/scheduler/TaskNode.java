@@ -56,6 +56,12 @@ public final class TaskNode<T> {
   Goal goal = Goal.NOTHING;
   State state = State.IDLE;
 
+  /** Says which of its runs made the output that readers are now given. */
+  int chosenRun;
+
+  /** The batch that was last seen to wait for its output, which cannot be read. */
+  @Nullable Batch<T> fetchedBy;
+
   /** Zero until the task is first placed. */
   long rows;
 

@@ -222,13 +222,13 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     var message = new Message(batch);
     sent.put(batch, message);
     sentMessages++;
-    if (batch.reason() != Batch.Reason.NEEDED) {
+    if (batch.reason() != Batch.Reason.NEEDED || batch.first().output != null) {
       hedgedTime += batch.tasks().stream().mapToLong(split -> split.time).sum();
     }
     Node node = node(batch.worker());
     message.fetchedAt = now + ONE_WAY;
     for (Split input : onSlowSenders) {
-      if (input.stage == batch.first().stage - 1 && input.output != null) {
+      if (batch.first().stage == 1 && input.output != null) {
         message.fetchedAt = Math.max(message.fetchedAt, now + input.output.sendingTime);
       }
     }
@@ -266,22 +266,26 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     Node node = node(message.batch.worker());
     for (Split split : hasSucceeded ? message.done : List.<Split>of()) {
       unfinished -= split.output == null ? 1 : 0;
-      if (split.output == null || message.batch.reason() == Batch.Reason.SLOW_SENDER) {
+      if (split.output == null || split.output.sendingTime > 0) {
         split.output = node;
-        scheduler.outputChanged(taskOf(split), Output.READABLE);
+        scheduler.outputChanged(taskOf(split), Output.READABLE, node.id.hashCode());
       }
     }
   }
 
-  /** From now on, a worker takes this long to send the outputs that it has. */
-  void makeSlowSender(Node node, long sendingTime) {
+  /** From now on, a worker takes this long to send the first stage's outputs that it has. */
+  void makeSlowSender(Node node, long sendingTime, Output state) {
     node.sendingTime = sendingTime;
     node.reported = new Condition(1, 0.1, 0, true);
-    for (TaskNode<Split> task : stages.getLast().tasks()) {
+    for (TaskNode<Split> task : stages.getFirst().tasks()) {
       if (task.subject.output == node) {
         onSlowSenders.add(task.subject);
-        scheduler.outputChanged(task, Output.LAGGING);
+        scheduler.outputChanged(task, state, node.id.hashCode());
       }
+    }
+    for (Node reader : nodes) {
+      reader.messages.forEach(it -> it.fetchedAt = now + sendingTime);
+      after(sendingTime, reader::work);
     }
   }
 
@@ -361,6 +365,6 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     questions++;
     Activity computing =
         node(batch.worker()).reported.speed() >= 0.7 ? Activity.COMPUTING : Activity.UNEXPLAINED;
-    return new Observation(isFetching(batch) ? Activity.WAITING : computing, false, 0);
+    return new Observation(isFetching(batch) ? Activity.FETCHING : computing, false, 0);
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.scheduler.Facts.Condition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever a job waits for can be had from another worker, in about a healthy one's time. */
@@ -125,14 +126,16 @@ final class UnevenFleetTest {
     assertThat((double) fleet.hedgedTime / fleet.neededTime).isBetween(0.02, 0.06);
   }
 
-  @Test
-  void outputsOnASlowSenderAreMadeAgainAndItsReadersRedirected() {
+  @ParameterizedTest
+  @EnumSource(names = {"LAGGING", "SILENT"})
+  void outputsOnASlowSenderAreMadeAgainAndItsReadersRedirected(TaskNode.Output state) {
     UnevenFleet fleet = new UnevenFleet(40, 1);
     long first = fleet.runJob(1, 2, SECOND);
-    fleet.makeSlowSender(fleet.nodes.getFirst(), 60 * SECOND);
+    fleet.after(1, () -> fleet.makeSlowSender(fleet.nodes.getFirst(), 60 * SECOND, state));
 
     assertThat(fleet.runJob(1, 2, SECOND) - first).isLessThan(12 * SECOND);
-    assertThat(fleet.hedgedTime).isLessThan(3 * SECOND);
+    assertThat(fleet.hedgedTime).isLessThan(5 * SECOND);
+    assertThat(fleet.sentMessages).as("each reader is sent twice").isLessThan(3 * 40 + 10);
   }
 
   @Test

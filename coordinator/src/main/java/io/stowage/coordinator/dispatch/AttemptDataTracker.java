@@ -204,6 +204,19 @@ public final class AttemptDataTracker implements DataLocations {
     noteChange(run);
   }
 
+  /** Gives readers another output of a task in place of one on a lagging worker, if it has one. */
+  boolean leaveLaggingWorker(TaskExecution run) {
+    TaskOutput before = run.output();
+    run.leaveLaggingWorker(this);
+    if (run.output().equals(before)) {
+      return false;
+    }
+    // What the readers fetch may now differ from what was planned.
+    stages.values().forEach(StageExecution::markRetried);
+    noteChange(run);
+    return true;
+  }
+
   void noteChange(TaskExecution run) {
     changedOutputs.add(run);
   }

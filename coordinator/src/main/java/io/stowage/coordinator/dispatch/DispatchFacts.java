@@ -161,24 +161,32 @@ final class DispatchFacts implements Facts<TaskExecution> {
     WorkerId worker = batch.worker();
     int stage = batch.first().stage().id();
     boolean isStalled = false;
+    boolean isFetching = false;
+    boolean hasWork = false;
     long diskWaitMillis = 0;
     for (WorkerActivity.StageProgress progress : load.activity(worker).stages()) {
       if (progress.attempt() == attempt && progress.stage() == stage) {
         isStalled |=
             progress.stalled()
                 || (progress.computedTasks() == batch.size() && !load.networkMayDelay(worker));
+        isFetching |= progress.fetchingTasks() > 0;
+        hasWork |= progress.computedTasks() + progress.fetchingTasks() < batch.size();
         diskWaitMillis += progress.stalled() ? 0 : progress.diskWaitMillis();
       }
     }
     return new Observation(
-        activityOf(batch, isStalled), isStalled, TimeUnit.MILLISECONDS.toNanos(diskWaitMillis));
+        isFetching && !hasWork ? Activity.FETCHING : activityOf(batch, hasWork, isStalled),
+        isStalled,
+        TimeUnit.MILLISECONDS.toNanos(diskWaitMillis));
   }
 
-  private Activity activityOf(Batch<TaskExecution> batch, boolean isStalled) {
+  /** A batch that is known to have work is not excused by the transfers of other jobs. */
+  private Activity activityOf(Batch<TaskExecution> batch, boolean hasWork, boolean isStalled) {
     WorkerId worker = batch.worker();
     boolean usesNetwork = batch.first().stage().usesNetwork();
     if ((usesNetwork && load.networkMayDelay(worker))
-        || (now.getAsLong() - batch.startedAt() < LONGEST_WAIT.toNanos()
+        || (!hasWork
+            && now.getAsLong() - batch.startedAt() < LONGEST_WAIT.toNanos()
             && (!load.isComputing(worker) || (usesNetwork && load.isTransferring(worker))))) {
       return Activity.WAITING;
     }

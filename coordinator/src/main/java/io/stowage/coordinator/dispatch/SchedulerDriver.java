@@ -139,7 +139,8 @@ final class SchedulerDriver {
       probes.held().forEach(ended::add);
     }
     for (TaskExecution run : data.takeChangedOutputs()) {
-      scheduler.outputChanged(run.node(), run.outputState(data));
+      scheduler.outputChanged(
+          run.node(), run.outputState(data), run.isReported() ? run.output().task() : -1);
     }
   }
 
@@ -209,7 +210,9 @@ final class SchedulerDriver {
   private boolean canStart(TaskExecution run, Batch<TaskExecution> batch) {
     WorkerId worker = batch.worker();
     Optional<List<OutputForwarding.Forward>> forwards =
-        !data.hasChangedWorkers() && candidates.mayRunOn(run, worker)
+        !data.hasChangedWorkers()
+                && candidates.mayRunOn(run, worker)
+                && !(batch.reason() == Batch.Reason.SLOW_SENDER && data.leaveLaggingWorker(run))
             ? forwarding.neededOn(run, worker)
             : Optional.empty();
     if (forwards.filter(List::isEmpty).isPresent()) {
@@ -348,9 +351,7 @@ final class SchedulerDriver {
     if (data.workers().wasLostSince(worker, batch.epoch())) {
       producer.loseOutputsOn(worker, data);
     } else if (batch.scheduled().reason() == Batch.Reason.SLOW_SENDER) {
-      producer.leaveLaggingWorker(data);
-      // What the readers fetch may now differ from what was planned.
-      data.stages().forEach(StageExecution::markRetried);
+      var _ = data.leaveLaggingWorker(producer);
     }
   }
 

@@ -39,6 +39,7 @@ final class DispatchSimulationTest {
             random.nextLong(60 * SECOND),
             () -> {
               node.slowness = random.nextBoolean() ? 1 : random.nextInt(2, 10);
+              node.sendingTime = (node.slowness - 1) * SECOND;
               node.queue = random.nextExponential();
             });
       }
@@ -81,6 +82,19 @@ final class DispatchSimulationTest {
     fleet.runJob(3, 24);
 
     assertThat(fleet.nanos()).isLessThan(15 * SECOND);
+  }
+
+  @Test
+  void aJobDoesNotWaitForASlowSender() throws InterruptedException {
+    var fleet = new SimulatedFleet(12, SECOND);
+    SimulatedFleet.Node sender = fleet.nodes.getFirst();
+    sender.sendingTime = 100 * SECOND;
+    fleet.after(2 * SECOND, () -> sender.slowness = 10);
+
+    fleet.runJob(2, 24);
+
+    assertThat(fleet.nanos()).isLessThan(12 * SECOND);
+    assertThat(fleet.launches).filteredOn(launch -> launch.share().stage() == 0).hasSize(24 + 2);
   }
 
   @Test

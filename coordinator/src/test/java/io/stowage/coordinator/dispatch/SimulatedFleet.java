@@ -29,6 +29,7 @@ import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -67,6 +68,9 @@ final class SimulatedFleet implements DispatchClock {
   private static final long NEVER = Long.MAX_VALUE / 2;
   private static final DataSize OUTPUT = new DataSize(10, 100);
 
+  private static final TaskOutcome SURRENDERED =
+      new TaskOutcome.Failed(new TaskFault.Surrendered());
+
   /** A task, as a stage and a partition. */
   record Share(int stage, int partition) {}
 
@@ -75,6 +79,7 @@ final class SimulatedFleet implements DispatchClock {
 
   private record Batch(
       Stage stage,
+      long sentAt,
       List<Task> tasks,
       List<TaskOutcome> outcomes,
       Set<Integer> surrendered,
@@ -99,6 +104,11 @@ final class SimulatedFleet implements DispatchClock {
     int slowness = 1;
 
     double queue;
+
+    /** How long a reader waits for the outputs that it has. */
+    long sendingTime;
+
+    private long lastLagging = -NEVER;
 
     /** The workers from which it cannot fetch. */
     final Set<Node> unreached = new HashSet<>();
@@ -156,6 +166,7 @@ final class SimulatedFleet implements DispatchClock {
     }
 
     private void step() {
+      lastLagging = isLagging() ? now : lastLagging;
       lastSilent = now >= silentAt ? now : lastSilent;
       if (batches.stream().limit(1).anyMatch(batch -> batch.answer().isDone())) {
         computed = 0;
@@ -165,14 +176,50 @@ final class SimulatedFleet implements DispatchClock {
         batches.forEach(
             batch -> batch.answer().complete(Collections.nCopies(batch.tasks().size(), lost(id))));
       } else if (pausedAt == NEVER && !batches.isEmpty()) {
-        work(batches.getFirst());
+        // A task that waits for a slow sender leaves the core to others.
+        batches.stream()
+            .filter(batch -> !waitsForSlowSender(batch))
+            .findFirst()
+            .ifPresent(this::work);
+      }
+    }
+
+    private boolean isLagging() {
+      return slowness >= 4;
+    }
+
+    private boolean waitsForSlowSender(Batch batch) {
+      return batch.outcomes().isEmpty()
+          && sendersOf(batch.stage(), batch.tasks().getFirst()).stream()
+              .anyMatch(sender -> now - batch.sentAt() < node(sender.worker()).sendingTime);
+    }
+
+    private WorkerActivity activity() {
+      return new WorkerActivity(
+          0,
+          0,
+          batches.stream()
+              .filter(this::waitsForSlowSender)
+              .map(
+                  batch ->
+                      new WorkerActivity.StageProgress(
+                          1, batch.stage().id(), 0, 0, false, 0, batch.tasks().size()))
+              .toList(),
+          0);
+    }
+
+    private void stopFetching(List<Integer> tasks) {
+      for (Batch batch : batches) {
+        if (tasks.contains(batch.tasks().getFirst().id()) && waitsForSlowSender(batch)) {
+          batch.answer().complete(Collections.nCopies(batch.tasks().size(), SURRENDERED));
+        }
       }
     }
 
     private void work(Batch batch) {
       Task task = batch.tasks().get(batch.outcomes().size());
       if (batch.surrendered().contains(task.id())) {
-        finish(batch, new TaskOutcome.Failed(new TaskFault.Surrendered()));
+        finish(batch, SURRENDERED);
         return;
       }
       for (TaskOutput sender : sendersOf(batch.stage(), task)) {
@@ -318,13 +365,14 @@ final class SimulatedFleet implements DispatchClock {
       var share = new Share(stage.id(), task.partition());
       assertThat(nodes)
           .filteredOn(holder -> holder.reported.contains(share) && now - holder.lastSilent > LAG)
+          .filteredOn(holder -> now - holder.lastLagging > LAG)
           .map(holder -> holder.id)
           .as("the workers that answer, and had the output of %s when it was run again", share)
           .isEmpty();
       launches.add(new Launch(share, node.id, now));
     }
     var batch =
-        new Batch(stage, tasks, new ArrayList<>(), new HashSet<>(), new CompletableFuture<>());
+        new Batch(stage, now, tasks, new ArrayList<>(), new HashSet<>(), new CompletableFuture<>());
     node.batches.add(batch);
     return batch.answer();
   }
@@ -340,7 +388,8 @@ final class SimulatedFleet implements DispatchClock {
                   case "isCordoned" -> now >= node((WorkerId) arguments[0]).cordonedAt;
                   case "speed" -> 1.0 / node((WorkerId) arguments[0]).slowness;
                   case "tasksPerCore" -> node((WorkerId) arguments[0]).queue;
-                  case "isLagging" -> node((WorkerId) arguments[0]).slowness >= 4;
+                  case "isLagging" -> node((WorkerId) arguments[0]).isLagging();
+                  case "activity" -> node((WorkerId) arguments[0]).activity();
                   default -> method.invoke(ClusterLoad.UNKNOWN, arguments);
                 });
     return proxy(
@@ -354,6 +403,10 @@ final class SimulatedFleet implements DispatchClock {
                           ? node((WorkerId) arguments[0])
                               .surrender((List<Integer>) arguments[1], (int) arguments[2])
                           : SurrenderedTasks.NONE);
+              case "stopFetching" -> {
+                node((WorkerId) arguments[0]).stopFetching((List<Integer>) arguments[1]);
+                yield null;
+              }
               case "ping" -> node((WorkerId) arguments[0]).ping();
               case "clusterLoad" -> load;
               default -> null;

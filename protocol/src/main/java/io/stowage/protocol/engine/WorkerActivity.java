@@ -37,6 +37,7 @@ public record WorkerActivity(
    * @param stalled whether those that hold a core have not used it since the last heartbeat, or
    *     whether such tasks hold all the worker's cores
    * @param diskWaitMillis the sum of their waits for the disks, each counted once it has ended
+   * @param fetchingTasks those whose input has not yet arrived
    */
   public record StageProgress(
       long attempt,
@@ -44,5 +45,6 @@ public record WorkerActivity(
       int computedTasks,
       long scannedRows,
       boolean stalled,
-      long diskWaitMillis) {}
+      long diskWaitMillis,
+      int fetchingTasks) {}
 }

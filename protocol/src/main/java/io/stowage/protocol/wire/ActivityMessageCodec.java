@@ -27,7 +27,8 @@ public final class ActivityMessageCodec {
           .setComputedTasks(stage.computedTasks())
           .setScannedRows(stage.scannedRows())
           .setStalled(stage.stalled())
-          .setDiskWaitMillis(stage.diskWaitMillis());
+          .setDiskWaitMillis(stage.diskWaitMillis())
+          .setFetchingTasks(stage.fetchingTasks());
     }
     return message.build();
   }
@@ -45,7 +46,8 @@ public final class ActivityMessageCodec {
                         it.getComputedTasks(),
                         it.getScannedRows(),
                         it.getStalled(),
-                        it.getDiskWaitMillis()))
+                        it.getDiskWaitMillis(),
+                        it.getFetchingTasks()))
             .toList(),
         message.getProcess(),
         message.getSpareDiskBytes(),

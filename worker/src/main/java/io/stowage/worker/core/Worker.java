@@ -223,7 +223,6 @@ public final class Worker implements WorkerApi, AutoCloseable {
             SentBytesCounter.total(),
             runningStages.stream()
                 .map(stage -> stage.progress(stalls))
-                .filter(it -> it.stalled() || it.computedTasks() > 0 || it.scannedRows() > 0)
                 .sorted(Comparator.comparing(stage -> !stage.stalled()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
                 .toList(),

@@ -167,8 +167,7 @@ final class WorkerStageExecution {
 
   /** A task whose input has arrived may stream the rest, so none such may be unfinished. */
   void stopFetching() {
-    if (tasks.stream().filter(task -> inputs.arrival(task).isDone()).count()
-        <= computedTasks.get()) {
+    if (fetchingTasks() + computedTasks.get() >= tasks.size()) {
       hasStoppedFetching = true;
       inputs.stopDownloads();
     }
@@ -181,7 +180,12 @@ final class WorkerStageExecution {
         computedTasks.get(),
         runner.scannedRows(),
         stalls.affect(cancellation),
-        started.stream().mapToLong(TaskCheckpoint::diskWaitNanos).sum() / 1_000_000);
+        started.stream().mapToLong(TaskCheckpoint::diskWaitNanos).sum() / 1_000_000,
+        fetchingTasks());
+  }
+
+  private int fetchingTasks() {
+    return (int) tasks.stream().filter(task -> !inputs.arrival(task).isDone()).count();
   }
 
   private Run compute(Task task, TaskCheckpoint checkpoint) {
@@ -263,8 +267,8 @@ final class WorkerStageExecution {
   private TaskOutcome failed(Throwable failure) {
     TaskFault fault = Objects.requireNonNullElseGet(jobError, () -> services.faultOf(failure));
     if (hasStoppedFetching
-        && fault instanceof TaskFault.JobError error
-        && error.state() == SqlState.QUERY_CANCELED) {
+        && fault instanceof TaskFault.Declined stopped
+        && stopped.state() == SqlState.QUERY_CANCELED) {
       return new TaskOutcome.Failed(new TaskFault.Surrendered());
     }
     if (fault instanceof TaskFault.JobError) {

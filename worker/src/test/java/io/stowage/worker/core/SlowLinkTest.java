@@ -11,6 +11,7 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
@@ -153,6 +154,28 @@ class SlowLinkTest {
         .containsExactly(new TaskOutcome.Failed(new TaskFault.WorkerLost(C)));
     gates.clear();
 
+    assertThat(gather(gather).join().reports().getFirst().output().rows()).isEqualTo(ROWS);
+    assertThat(fetchedFrom(B).get()).isLessThan(wholeLane * 14 / 10);
+  }
+
+  @Test
+  void aTaskThatIsToldToStopFetchingIsSurrenderedAndKeepsWhatItHas() throws InterruptedException {
+    Stage gather = gatherStage(stages.generate(ROWS, 3));
+    gather(gather, C).join();
+    long wholeLane = fetchedFrom(B).getAndSet(0);
+    var _ = close(C);
+    Task task = stages.task(A, 0, Map.of(0, TaskInput.Senders.OF_STAGE), List.of());
+    var waiting = stages.execution().run(gather, List.of(task));
+    while (fetchedFrom(B).get() < wholeLane / 2) {
+      Thread.sleep(1);
+    }
+    assertThat(worker(A).currentLoad().activity().stages())
+        .anyMatch(stage -> stage.fetchingTasks() == 1);
+
+    stages.execution().stopFetching(A, List.of(task.id()));
+
+    assertThat(waiting.join()).containsExactly(new TaskOutcome.Failed(new TaskFault.Surrendered()));
+    gates.clear();
     assertThat(gather(gather).join().reports().getFirst().output().rows()).isEqualTo(ROWS);
     assertThat(fetchedFrom(B).get()).isLessThan(wholeLane * 14 / 10);
   }

@@ -75,11 +75,16 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private final class OpenCall {
     final CompletableFuture<byte[]> answer;
+    final Optional<WireStopwatch> stopwatch;
     private final Optional<Duration> deadline;
     private volatile Optional<Future<?>> timer = Optional.empty();
 
-    OpenCall(CompletableFuture<byte[]> answer, Optional<Duration> deadline) {
+    OpenCall(
+        CompletableFuture<byte[]> answer,
+        Optional<Duration> deadline,
+        Optional<WireStopwatch> stopwatch) {
       this.answer = answer;
+      this.stopwatch = stopwatch;
       this.deadline = deadline;
     }
 
@@ -129,10 +134,11 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       String subject,
       byte[] request,
       Optional<Duration> deadline,
+      Optional<WireStopwatch> stopwatch,
       CompletableFuture<byte[]> answer) {
     long call = ++calls * CALL_STEP;
     silences = 0;
-    var open = new OpenCall(answer, deadline);
+    var open = new OpenCall(answer, deadline, stopwatch);
     unanswered.put(call, open);
     open.restartTimer();
     writer.send(new RpcFrame(RpcFrame.Kind.REQUEST, call, subject, request));
@@ -174,7 +180,14 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       return;
     }
     switch (frame.kind()) {
-      case RESPONSE -> take(frame).ifPresent(answer -> answer.complete(frame.body()));
+      case RESPONSE -> {
+        stopwatchOf(frame.call()).ifPresent(WireStopwatch::stop);
+        take(frame).ifPresent(answer -> answer.complete(frame.body()));
+      }
+      case HELD -> {
+        ByteBuffer body = ByteBuffer.wrap(frame.body());
+        stopwatchOf(body.getLong()).ifPresent(it -> it.discount(body.getLong()));
+      }
       case FAILURE -> {
         StowageException failure = frame.asFailure();
         take(frame).ifPresent(answer -> answer.completeExceptionally(failure));
@@ -188,9 +201,14 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private boolean hasKnownNumber(RpcFrame frame) {
     long position = frame.call() * INVERSE_OF_CALL_STEP;
-    return (frame.kind() == RpcFrame.Kind.PING || frame.kind() == RpcFrame.Kind.PROGRESS)
-        ? position == 0
-        : position > 0 && position <= calls;
+    return switch (frame.kind()) {
+      case PING, PROGRESS, HELD -> position == 0;
+      case HELLO, REQUEST, RESPONSE, FAILURE, CANCEL -> position > 0 && position <= calls;
+    };
+  }
+
+  private Optional<WireStopwatch> stopwatchOf(long call) {
+    return Optional.ofNullable(unanswered.get(call)).flatMap(open -> open.stopwatch);
   }
 
   /** Later calls do not count for earlier ones, or a busy connection would have no deadlines. */

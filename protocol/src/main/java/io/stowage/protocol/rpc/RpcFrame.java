@@ -36,10 +36,15 @@ record RpcFrame(Kind kind, long call, String subject, byte[] body) {
      * Sent by a server while a call's bytes are moving. The call's number is in the body, so that
      * damage to its kind cannot turn a response into one of these.
      */
-    PROGRESS;
+    PROGRESS,
+    /**
+     * Sent by a server just before an answer that it has held for long. The body has the call's
+     * number, as in PROGRESS, and the nanoseconds.
+     */
+    HELD;
 
     static final List<Kind> ALL =
-        List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING, PROGRESS);
+        List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING, PROGRESS, HELD);
   }
 
   static RpcFrame of(Kind kind, long call) {
@@ -49,6 +54,11 @@ record RpcFrame(Kind kind, long call, String subject, byte[] body) {
   static RpcFrame progress(long call) {
     return new RpcFrame(
         Kind.PROGRESS, 0, "", ByteBuffer.allocate(Long.BYTES).putLong(call).array());
+  }
+
+  static RpcFrame held(long call, long nanos) {
+    return new RpcFrame(
+        Kind.HELD, 0, "", ByteBuffer.allocate(2 * Long.BYTES).putLong(call).putLong(nanos).array());
   }
 
   static RpcFrame failure(long call, StowageException failure) {

@@ -62,6 +62,14 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
     drain();
   }
 
+  /** Queues a short frame, which leaves in one packet with the frame that must be sent next. */
+  void sendWithNext(RpcFrame frame) {
+    if (!closed) {
+      shortFrames.addLast(new Queued(frame, () -> {}));
+      backlog += HEADER_BYTES + frame.body().length;
+    }
+  }
+
   /** It stands still while the peer does not read. */
   long longPiecesSent() {
     return longPiecesSent;
@@ -96,7 +104,10 @@ final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
     draining = true;
     try {
       while (channel.isActive() && channel.isWritable() && backlog > 0) {
-        var _ = channel.writeAndFlush(nextPiece(), channel.voidPromise());
+        var _ = channel.write(nextPiece(), channel.voidPromise());
+        if (backlog == 0 || !channel.isWritable()) {
+          channel.flush();
+        }
       }
     } finally {
       draining = false;

@@ -30,6 +30,9 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
   /** Longer than a caller keeps an idle connection, so that only one that is gone is cut off. */
   private static final long SILENCE_SECONDS = 300;
 
+  /** A {@link WireStopwatch} is not told of less. */
+  private static final long NOTABLE_HOLD_NANOS = 5_000_000;
+
   private final Channel channel;
   private final NodeAuthenticator authenticator;
   private final RpcDispatcher services;
@@ -69,7 +72,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
       case CANCEL ->
           Optional.ofNullable(open.remove(frame.call())).ifPresent(it -> it.cancel(false));
       case PING -> writer.send(frame);
-      case HELLO, RESPONSE, FAILURE, PROGRESS -> {
+      case HELLO, RESPONSE, FAILURE, PROGRESS, HELD -> {
         var _ = channel.close();
       }
     }
@@ -82,6 +85,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
     }
     WorkCounter.CALLS.increment();
     long call = request.call();
+    long arrivedAt = System.nanoTime();
     var delivery = new RpcDelivery();
     CompletableFuture<byte[]> answer =
         open.size() < MAX_OPEN_CALLS
@@ -93,11 +97,16 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
     deliveries.put(call, delivery);
     scheduleReport();
     var _ =
-        answer.whenCompleteAsync(
-            (body, failure) -> finish(call, body, failure, delivery), channel.eventLoop());
+        answer
+            .handle((body, failure) -> new Outcome(body, failure, System.nanoTime()))
+            .thenAcceptAsync(
+                outcome -> finish(call, outcome, arrivedAt, delivery), channel.eventLoop());
   }
 
-  private void finish(long call, byte[] body, @Nullable Throwable failure, RpcDelivery delivery) {
+  @SuppressWarnings("ArrayRecordComponent") // Outcomes are never compared.
+  private record Outcome(byte[] body, @Nullable Throwable failure, long readyAt) {}
+
+  private void finish(long call, Outcome outcome, long arrivedAt, RpcDelivery delivery) {
     Runnable end =
         () -> {
           deliveries.remove(call);
@@ -109,10 +118,16 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
     }
     // The answer may have to wait behind others. The report arrives only if those are moving.
     delivery.progressesWhile(() -> true);
+    long now = System.nanoTime();
+    // The request has waited for this thread too, about as long as the answer has.
+    long held = now - arrivedAt + now - outcome.readyAt();
+    if (held >= NOTABLE_HOLD_NANOS) {
+      writer.sendWithNext(RpcFrame.held(call, held));
+    }
     writer.send(
-        failure instanceof StowageException known
+        outcome.failure() instanceof StowageException known
             ? RpcFrame.failure(call, known)
-            : new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", body),
+            : new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", outcome.body()),
         end);
     hangUpOnceStalled(delivery);
   }

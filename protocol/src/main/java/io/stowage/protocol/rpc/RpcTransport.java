@@ -130,12 +130,15 @@ public final class RpcTransport implements AutoCloseable {
       Optional<Duration> deadline) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     EventLoop loop = loops.get(Math.floorMod(peer.hashCode(), loops.size()));
+    Optional<WireStopwatch> stopwatch = WireStopwatch.ofThisThread();
+    long handedOverAt = System.nanoTime();
     try {
       loop.execute(
           () -> {
             try {
               RpcClientConnection connection = caller(new Route(peer, traffic), loop);
-              connection.ask(subject, request, deadline, answer);
+              stopwatch.ifPresent(it -> it.start(handedOverAt));
+              connection.ask(subject, request, deadline, stopwatch, answer);
               if (traffic == TrafficClass.SINGLE_CALL) {
                 var _ =
                     answer.whenCompleteAsync(

@@ -4,14 +4,13 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -27,6 +26,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -89,7 +89,10 @@ final class PlanDecoder {
       case PARTIAL_AGGREGATE -> new PartialAggregate(aggregate(message.getPartialAggregate()));
       case WINDOW -> window(message.getWindow());
       case FOLD -> fold(message.getFold());
-case SPREAD_WINDOW -> new SpreadWindow(window(message.getSpreadWindow().getWindow()), SpreadWindow.Step.valueOf(message.getSpreadWindow().getStep()));
+      case SPREAD_WINDOW ->
+          new SpreadWindow(
+              window(message.getSpreadWindow().getWindow()),
+              SpreadWindow.Step.valueOf(message.getSpreadWindow().getStep()));
       case TOP_N_PER_GROUP -> {
         Window window = window(message.getTopNPerGroup());
         yield new TopNPerGroup(
@@ -155,7 +158,10 @@ case SPREAD_WINDOW -> new SpreadWindow(window(message.getSpreadWindow().getWindo
   }
 
   private Fold fold(PlanProto.Fold message) {
-    return new Fold(terms.columns(message.getKeysList()), each(message.getExtremesList(), terms::aggregateCall), given(message.hasRepeats(), message.getRepeats()).map(terms::column));
+    return new Fold(
+        terms.columns(message.getKeysList()),
+        each(message.getExtremesList(), terms::aggregateCall),
+        given(message.hasRepeats(), message.getRepeats()).map(terms::column));
   }
 
   private Join join(PlanProto.Join message) {
@@ -172,7 +178,8 @@ case SPREAD_WINDOW -> new SpreadWindow(window(message.getSpreadWindow().getWindo
                         ? Optional.of(terms.column(key.getEither()))
                         : Optional.empty())),
         terms.expr(message.getResidual()),
-        terms.columns(message.getOutputList()), each(message.getFoldsList(), this::fold));
+        terms.columns(message.getOutputList()),
+        each(message.getFoldsList(), this::fold));
   }
 
   private Aggregate aggregate(PlanProto.Aggregate message) {

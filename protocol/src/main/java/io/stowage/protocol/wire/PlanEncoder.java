@@ -2,8 +2,6 @@ package io.stowage.protocol.wire;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
@@ -13,6 +11,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -31,6 +30,7 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -118,8 +118,12 @@ final class PlanEncoder {
       case PartialAggregate(Aggregate aggregate) ->
           message.setPartialAggregate(aggregate(aggregate));
       case Fold fold -> message.setFold(fold(fold));
-case Window window -> message.setWindow(window(window));
-      case SpreadWindow spread -> message.setSpreadWindow(PlanProto.SpreadWindow.newBuilder().setWindow(window(spread.window())).setStep(spread.step().name()));
+      case Window window -> message.setWindow(window(window));
+      case SpreadWindow spread ->
+          message.setSpreadWindow(
+              PlanProto.SpreadWindow.newBuilder()
+                  .setWindow(window(spread.window()))
+                  .setStep(spread.step().name()));
       case TopNPerGroup top ->
           message.setTopNPerGroup(
               window(new Window(top.keys(), top.order(), List.of(), Optional.of(top.limit()))));
@@ -181,7 +185,10 @@ case Window window -> message.setWindow(window(window));
   }
 
   private PlanProto.Fold fold(Fold fold) {
-    var message = PlanProto.Fold.newBuilder().addAllKeys(terms.columns(fold.keys())).addAllExtremes(each(fold.extremes(), terms::aggregateCall));
+    var message =
+        PlanProto.Fold.newBuilder()
+            .addAllKeys(terms.columns(fold.keys()))
+            .addAllExtremes(each(fold.extremes(), terms::aggregateCall));
     fold.repeats().map(terms::column).ifPresent(message::setRepeats);
     return message.build();
   }
@@ -191,7 +198,8 @@ case Window window -> message.setWindow(window(window));
         PlanProto.Join.newBuilder()
             .setKindValue(PlanEnumMappings.JOIN_KIND.encode(join.kind()))
             .setResidual(terms.expr(join.residual()))
-            .addAllOutput(terms.columns(join.output())).addAllFolds(each(join.folds(), this::fold));
+            .addAllOutput(terms.columns(join.output()))
+            .addAllFolds(each(join.folds(), this::fold));
     for (Join.Key key : join.keys()) {
       var encoded =
           message

@@ -46,7 +46,7 @@ class RpcClientConnectionTest {
   @Test
   void isClosedEvenIfItsOnlyCallWasCancelled() {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
-    connection.ask("echo", new byte[0], Optional.empty(), answer);
+    connection.ask("echo", new byte[0], Optional.empty(), Optional.empty(), answer);
     answer.cancel(false);
     channel.runPendingTasks();
     staySilent(2);
@@ -62,7 +62,9 @@ class RpcClientConnectionTest {
     List<CompletableFuture<byte[]>> calls =
         Stream.generate(CompletableFuture<byte[]>::new).limit(3).toList();
     calls.forEach(
-        call -> connection.ask("echo", new byte[0], Optional.of(Duration.ofSeconds(2)), call));
+        call ->
+            connection.ask(
+                "echo", new byte[0], Optional.of(Duration.ofSeconds(2)), Optional.empty(), call));
     server.writeInbound(channel.outboundMessages().toArray());
     channel.outboundMessages().clear();
     List<RpcFrame> received = Stream.generate(server::<RpcFrame>readInbound).limit(4).toList();
@@ -112,8 +114,8 @@ class RpcClientConnectionTest {
     var calls = new RpcClientConnection(client, handshake, () -> false);
     var first = new CompletableFuture<byte[]>();
     var second = new CompletableFuture<byte[]>();
-    calls.ask("echo", new byte[3], Optional.empty(), first);
-    calls.ask("echo", new byte[3], Optional.empty(), second);
+    calls.ask("echo", new byte[3], Optional.empty(), Optional.empty(), first);
+    calls.ask("echo", new byte[3], Optional.empty(), Optional.empty(), second);
 
     var server = new EmbeddedChannel(new RpcFrameReader(_ -> {}));
     var writer = new RpcFrameWriter(server);

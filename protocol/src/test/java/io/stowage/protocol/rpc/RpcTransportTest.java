@@ -108,6 +108,21 @@ class RpcTransportTest {
   }
 
   @Test
+  void theTimeForWhichTheServerHoldsACallIsNotTimeOnTheWire() throws InterruptedException {
+    Duration held = Duration.ofMillis(200);
+    WireStopwatch wire = new WireStopwatch();
+    long start = System.nanoTime();
+    CompletableFuture<String> answer = wire.time(() -> start(HANG, ""));
+    started.join();
+    Thread.sleep(held);
+    assertThat(wire.nanos()).isEmpty();
+    work.complete("x".repeat(1 << 20));
+
+    assertThat(answer.join()).hasSize(1 << 20);
+    assertThat(wire.nanos().orElseThrow()).isLessThan(System.nanoTime() - start - held.toNanos());
+  }
+
+  @Test
   void aShortCallOvertakesALongOne() {
     CompletableFuture<String> lengthy = start(ECHO, "x".repeat(60 << 20));
 

@@ -27,6 +27,7 @@ final class TransferRequestQueue {
   private final FairLinkQueue<Entry> background = new FairLinkQueue<>(SOONEST_DUE_FIRST);
   private final Map<WorkerId, Long> bytesByPeer = new HashMap<>();
   private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
+  private final WireDelay wire;
   private long arrivals;
   private long bytesInFlight;
   private long bytesDelivered;
@@ -67,6 +68,10 @@ final class TransferRequestQueue {
           bytesDelivered - deliveredBefore, bytesInFlight - request.bytes(), delayNanos);
     }
 
+    WireDelay wire() {
+      return wire;
+    }
+
     void leave() {
       foregroundBacklog -= request.foregroundBytes();
       isWaiting = false;
@@ -88,8 +93,13 @@ final class TransferRequestQueue {
     }
   }
 
-  TransferRequestQueue(CongestionWindow window) {
+  TransferRequestQueue(CongestionWindow window, WireDelay wire) {
+    this.wire = wire;
     this.window = window;
+  }
+
+  WireDelay wire() {
+    return wire;
   }
 
   CongestionWindow window() {

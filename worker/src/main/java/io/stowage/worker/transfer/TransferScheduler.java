@@ -6,6 +6,7 @@ import io.stowage.protocol.link.LinkState;
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.rpc.WireStopwatch;
 import io.stowage.worker.scheduler.DecayingAverage;
 import java.time.Duration;
 import java.util.Optional;
@@ -76,9 +77,13 @@ public final class TransferScheduler {
     long largestWindow = (long) DOWNLOADS_PER_WINDOW * largestRequest;
     this.largestRequest = largestRequest;
     this.nanoClock = nanoClock;
-    this.downloads = new TransferRequestQueue(new CongestionWindow(largestWindow));
-    this.uploads = new TransferRequestQueue(new CongestionWindow(largestWindow));
+    this.downloads = newQueue(largestWindow, nanoClock.getAsLong());
+    this.uploads = newQueue(largestWindow, nanoClock.getAsLong());
     this.pressure = new DecayingAverage(PRESSURE_MEMORY, nanoClock.getAsLong());
+  }
+
+  private static TransferRequestQueue newQueue(long largestWindow, long now) {
+    return new TransferRequestQueue(new CongestionWindow(largestWindow), new WireDelay(now));
   }
 
   /** The rank of a transfer of about so many bytes that starts now. */
@@ -123,7 +128,8 @@ public final class TransferScheduler {
 
   /** Whether the link is slow and busy enough that compressing costs less time than it saves. */
   public synchronized boolean compressionPays() {
-    return downloads.window().isSmall()
+    return mayBeSlow()
+        && downloads.window().isSmall()
         && uploads.window().isSmall()
         && (load().isBusy() || speed.wasSlowRecently(nanoClock.getAsLong()));
   }
@@ -179,12 +185,15 @@ public final class TransferScheduler {
     update(entry::start);
     long startedAt = nanoClock.getAsLong();
     try {
-      CompletableFuture<R> answer = call.get();
+      WireStopwatch wire = new WireStopwatch();
+      CompletableFuture<R> answer = wire.time(call);
       var _ = result.whenComplete((_, _) -> answer.cancel(false));
       FutureCombinators.forward(
           answer.thenApply(
               value -> {
-                update(() -> observeDelivery(entry.succeeded(nanoClock.getAsLong() - startedAt)));
+                long now = nanoClock.getAsLong();
+                long whole = now - startedAt;
+                update(() -> observe(entry, whole, wire.nanos().orElse(whole), now));
                 return value;
               }),
           result);
@@ -193,11 +202,20 @@ public final class TransferScheduler {
     }
   }
 
-  /** A link is about as fast in both directions, and a window that is too small soon grows. */
-  private void observeDelivery(LinkSpeedMeter.Delivery delivery) {
-    OptionalLong largest = speed.observe(delivery, nanoClock.getAsLong());
-    largest.ifPresent(downloads.window()::shrinkTo);
-    largest.ifPresent(uploads.window()::shrinkTo);
+  /**
+   * On a full link the window bounds the bytes in flight wherever they wait. On a free one it
+   * learns only from the wire, and so stays open.
+   */
+  private void observe(
+      TransferRequestQueue.Entry entry, long wholeNanos, long wireNanos, long now) {
+    entry.wire().observe(entry.request.bytes(), wholeNanos, wireNanos, now);
+    OptionalLong largest =
+        speed.observe(entry.succeeded(mayBeSlow() ? wholeNanos : wireNanos), now);
+    if (mayBeSlow()) {
+      // A link is about as fast in both directions, and a window that is too small soon grows.
+      largest.ifPresent(downloads.window()::shrinkTo);
+      largest.ifPresent(uploads.window()::shrinkTo);
+    }
   }
 
   private void startWaiting() {
@@ -220,11 +238,18 @@ public final class TransferScheduler {
     change.run();
   }
 
+  /** A link may be slow until one direction has proved quick, and while either proves slow. */
+  private boolean mayBeSlow() {
+    WireDelay down = downloads.wire();
+    WireDelay up = uploads.wire();
+    return down.isLong() || up.isLong() || !(down.isShort() || up.isShort());
+  }
+
   private boolean isBacklogged() {
     return downloads.spareBytes() < 0 || uploads.spareBytes() < 0;
   }
 
   private double updatePressure() {
-    return pressure.advance(nanoClock.getAsLong(), isBacklogged() ? 1 : 0);
+    return pressure.advance(nanoClock.getAsLong(), isBacklogged() && mayBeSlow() ? 1 : 0);
   }
 }

@@ -146,6 +146,18 @@ class TransferSchedulerTest {
     assertThat(scheduler.uploadBytesPerSecond()).isLessThan(3.0 * MB);
   }
 
+  @Test
+  void aBacklogBehindQuickAnswersIsNoPressureOnTheLink() {
+    for (int i = 0; i < 8; i++) {
+      deliverAfter(1);
+    }
+    submit("job", TransferPriority.FOREGROUND, A, 100 * MB);
+    clock.set(TimeUnit.SECONDS.toNanos(10));
+
+    assertThat(scheduler.load().isBusy()).isFalse();
+    assertThat(scheduler.compressionPays()).isFalse();
+  }
+
   private void deliverAfter(long millis) {
     var request =
         new TransferScheduler.Request(

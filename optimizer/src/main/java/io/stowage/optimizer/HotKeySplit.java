@@ -1,6 +1,5 @@
 package io.stowage.optimizer;
 
-import io.stowage.model.plan.Window;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -17,6 +16,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -27,7 +27,8 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Splits a join, an aggregate or a window in two when some key values have too many rows for one task.
+ * Splits a join, an aggregate or a window in two when some key values have too many rows for one
+ * task.
  *
  * <p>For example, if customer 7 has a third of the orders, {@code orders JOIN customers} becomes
  * the UNION ALL of two joins: one of both inputs filtered to customer 7, and one of all other rows.
@@ -104,7 +105,11 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
 
   private LogicalPlan split(LogicalPlan plan, UnaryOperator<LogicalPlan> share) {
     return Optional.of(plan)
-        .filter(_ -> plan.operator() instanceof Join || plan.operator() instanceof Aggregate || plan.operator() instanceof Window)
+        .filter(
+            _ ->
+                plan.operator() instanceof Join
+                    || plan.operator() instanceof Aggregate
+                    || plan.operator() instanceof Window)
         .flatMap(_ -> halves(plan, share))
         .map(Halves::united)
         .orElseGet(
@@ -125,7 +130,9 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
           .map(side -> joined(join, side, plan.inputs(), share));
     }
     if (plan.operator() instanceof Window window) {
-      return readsHotRows(plan.input()) && window.keys().containsAll(keys) ? Optional.of(parted(plan.input(), keys).under(window)) : Optional.empty();
+      return readsHotRows(plan.input()) && window.keys().containsAll(keys)
+          ? Optional.of(parted(plan.input(), keys).under(window))
+          : Optional.empty();
     }
     if (plan.operator() instanceof Aggregate aggregate) {
       return halves(plan.input(), share)

@@ -104,7 +104,9 @@ public final class Optimizer {
       chosen = first.logicalPlanOf(outcome);
       if (first.transformations().isEmpty()
           && first.storedJoinsIn(chosen).isEmpty()
-          && !mayMissPlainOrder(first, draft) && first.withFolds(chosen).isEmpty()) { return checked(query, outcome, List.of(), budget);
+          && !mayMissPlainOrder(first, draft)
+          && first.withFolds(chosen).isEmpty()) {
+        return checked(query, outcome, List.of(), budget);
       }
     } else {
       chosen = first.chooseSharedLayouts(true);

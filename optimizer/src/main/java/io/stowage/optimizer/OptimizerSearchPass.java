@@ -1,11 +1,8 @@
 package io.stowage.optimizer;
 
-import io.stowage.optimizer.transform.TransformationMode;
-import io.stowage.model.plan.Join;
-import io.stowage.optimizer.fold.FoldPlacement;
-import io.stowage.optimizer.fold.JoinFolding;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -14,6 +11,8 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataSize;
 import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.estimate.CardinalityEstimator;
+import io.stowage.optimizer.fold.FoldPlacement;
+import io.stowage.optimizer.fold.JoinFolding;
 import io.stowage.optimizer.memo.MaterializedSubplan;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoFingerprint;
@@ -28,6 +27,7 @@ import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.SearchBudget;
 import io.stowage.optimizer.transform.RereadSubplans;
 import io.stowage.optimizer.transform.TransformationExplorer;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -104,7 +104,8 @@ final class OptimizerSearchPass {
                     .collect(Collectors.toSet()),
                 draft.declaredSlices(),
                 draft.root().operator() instanceof LogicalWrite,
-                draft.root().operator() instanceof LogicalWrite write && write.avoidsExchange(), settings.transformations() == TransformationMode.ALWAYS));
+                draft.root().operator() instanceof LogicalWrite write && write.avoidsExchange(),
+                settings.transformations() == TransformationMode.ALWAYS));
   }
 
   /**
@@ -175,7 +176,8 @@ final class OptimizerSearchPass {
         best(
             reorder ? explorer.add(draft.root()) : memo.addAsWritten(draft.root()),
             RequiredProperties.NOTHING);
-    return new Outcome(new JobPlan(materialized, FoldPlacement.apply(root.plan())), cost + root.cost());
+    return new Outcome(
+        new JobPlan(materialized, FoldPlacement.apply(root.plan())), cost + root.cost());
   }
 
   /** The names of the transformation rules whose proposals this pass has chosen so far. */
@@ -206,8 +208,15 @@ final class OptimizerSearchPass {
     JoinFolding folding = new JoinFolding(memo, chosen.materialized());
     SequencedMap<Integer, LogicalPlan> shared = new LinkedHashMap<>(chosen.materialized());
     shared.replaceAll((_, plan) -> folding.apply(plan));
-    return Optional.of(new DraftJobPlan(shared, folding.apply(chosen.root()), chosen.finished(), chosen.preferredLayouts()))
-        .filter(folded -> folded.nodes().anyMatch(node -> node.operator() instanceof Join join && !join.folds().isEmpty()));
+    return Optional.of(
+            new DraftJobPlan(
+                shared, folding.apply(chosen.root()), chosen.finished(), chosen.preferredLayouts()))
+        .filter(
+            folded ->
+                folded
+                    .nodes()
+                    .anyMatch(
+                        node -> node.operator() instanceof Join join && !join.folds().isEmpty()));
   }
 
   /** For each read of a stored join that this pass has chosen, the join that it replaces. */

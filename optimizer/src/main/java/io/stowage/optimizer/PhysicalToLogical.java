@@ -1,12 +1,10 @@
 package io.stowage.optimizer;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.stage.NaiveShuffleMeteringPoints;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
@@ -17,12 +15,14 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +35,8 @@ final class PhysicalToLogical {
   private PhysicalToLogical() {}
 
   static LogicalPlan of(PhysicalPlan plan) {
-    List<LogicalPlan> inputs = NaiveShuffleMeteringPoints.naiveInputs(plan).stream().map(PhysicalToLogical::of).toList();
+    List<LogicalPlan> inputs =
+        NaiveShuffleMeteringPoints.naiveInputs(plan).stream().map(PhysicalToLogical::of).toList();
     Optional<LogicalOperator> operator =
         switch (plan.operator()) {
           case TableScan table -> Optional.of(table.scan());
@@ -44,10 +45,17 @@ final class PhysicalToLogical {
           case StreamAggregate stream -> Optional.of(over(inputs.getFirst(), stream.aggregate()));
           case DeletionVectorWrite _ ->
               throw new IllegalArgumentException("deletion vectors are not planned");
-          case SpreadWindow spread -> spread.readsSummary() ? Optional.of(spread.window()) : Optional.empty();
- case TableWrite table -> Optional.of(table.write());
+          case SpreadWindow spread ->
+              spread.readsSummary() ? Optional.of(spread.window()) : Optional.empty();
+          case TableWrite table -> Optional.of(table.write());
           case LogicalOperator both -> Optional.of(both);
-          case Exchange _, Sort _, PartialAggregate _, Fold _, TopNPerGroup _, TopN _, PartialLimit _ ->
+          case Exchange _,
+              Sort _,
+              PartialAggregate _,
+              Fold _,
+              TopNPerGroup _,
+              TopN _,
+              PartialLimit _ ->
               Optional.empty();
         };
     return operator.map(logical -> new LogicalPlan(logical, inputs)).orElseGet(inputs::getFirst);

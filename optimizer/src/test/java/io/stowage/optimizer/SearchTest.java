@@ -49,7 +49,11 @@ final class SearchTest {
           PlannerTestTables.optimizer(
                   OptimizerSettings.DEFAULT.withBudget(Long.MAX_VALUE).with(TransformationMode.OFF))
               .plan(query);
-      if (pruned.plan().nodes().flatMap(node -> node.columns().stream()).anyMatch(SearchTest::countsRepeats)) {
+      if (pruned
+          .plan()
+          .nodes()
+          .flatMap(node -> node.columns().stream())
+          .anyMatch(SearchTest::countsRepeats)) {
         // Its counts are added after the search, and cost a little.
         continue;
       }
@@ -161,7 +165,11 @@ final class SearchTest {
     return PhysicalToLogical.of(checked.plain().orElse(checked).plan().root())
         .nodes()
         .filter(node -> node.operator() instanceof Join)
-        .map(node -> node.columns().stream().filter(column -> !countsRepeats(column)).collect(Collectors.toSet()))
+        .map(
+            node ->
+                node.columns().stream()
+                    .filter(column -> !countsRepeats(column))
+                    .collect(Collectors.toSet()))
         .collect(Collectors.toSet());
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.acceptance.fuzz;
 
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.ByteBoundVerifier;
 import io.stowage.acceptance.fuzz.check.DeliveredPropertyVerifier;
 import io.stowage.acceptance.fuzz.check.DuckDbTestOracle;
@@ -16,6 +15,7 @@ import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
@@ -61,7 +61,8 @@ record DifferentialJobCheck(
       throws InterruptedException {
     CheckedPlan forced = new TestbedJobRunner(testbed).checkedPlan(query, conditions);
     List<String> rules = forced.transformations();
-    if (!rules.isEmpty() || forced.plan().nodes().anyMatch(node -> node.operator() instanceof SpreadWindow)) {
+    if (!rules.isEmpty()
+        || forced.plan().nodes().anyMatch(node -> node.operator() instanceof SpreadWindow)) {
       OptimizerSettings naive = conditions.settings().with(PlannerMode.NAIVE);
       FuzzJobOutcome bound = run(query, conditions.with(naive, Optional.empty()), Optional.empty());
       run(query, conditions, Optional.of(bound));

@@ -2,19 +2,19 @@ package io.stowage.acceptance.fuzz;
 
 import static java.util.stream.Collectors.joining;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationDetector;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
 import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopNPerGroup;
@@ -110,11 +110,31 @@ final class FuzzCoverageCounts {
         FULL_JOINS_SORTED,
         claimsEitherKey(
             outcome, node -> node.delivered().order().stream().map(SortKey::column).toList()));
-    outcome.run().plan().nodes()
-        .flatMap(node -> node.operator() instanceof SpreadWindow spread ? Stream.of(spread.step()) : Stream.empty())
-        .distinct().forEach(step -> add(nameOf(step), true));
-    add(FOLDS_WITH_EXTREMES, outcome.run().plan().nodes().anyMatch(node -> node.operator() instanceof Fold fold && !fold.extremes().isEmpty()));
-    add(FOLDS_WITH_COUNTS, outcome.run().plan().nodes().anyMatch(node -> node.operator() instanceof Fold fold && fold.repeats().isPresent()));
+    outcome
+        .run()
+        .plan()
+        .nodes()
+        .flatMap(
+            node ->
+                node.operator() instanceof SpreadWindow spread
+                    ? Stream.of(spread.step())
+                    : Stream.empty())
+        .distinct()
+        .forEach(step -> add(nameOf(step), true));
+    add(
+        FOLDS_WITH_EXTREMES,
+        outcome
+            .run()
+            .plan()
+            .nodes()
+            .anyMatch(node -> node.operator() instanceof Fold fold && !fold.extremes().isEmpty()));
+    add(
+        FOLDS_WITH_COUNTS,
+        outcome
+            .run()
+            .plan()
+            .nodes()
+            .anyMatch(node -> node.operator() instanceof Fold fold && fold.repeats().isPresent()));
     add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
     add(
         STORED_JOINS_READ,

@@ -2,8 +2,8 @@ package io.stowage.acceptance.fuzz;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,7 +28,9 @@ class LayoutFuzzTest {
                 FuzzCoverageCounts.TASKS_REPEATED,
                 FuzzCoverageCounts.NEW_ATTEMPTS,
                 FuzzCoverageCounts.DEPENDENT_KEYS,
-                FuzzCoverageCounts.PICKED_ROWS, FuzzCoverageCounts.FOLDS_WITH_EXTREMES, FuzzCoverageCounts.FOLDS_WITH_COUNTS,
+                FuzzCoverageCounts.PICKED_ROWS,
+                FuzzCoverageCounts.FOLDS_WITH_EXTREMES,
+                FuzzCoverageCounts.FOLDS_WITH_COUNTS,
                 FuzzCoverageCounts.FULL_JOINS_ROUTED,
                 FuzzCoverageCounts.FULL_JOINS_SORTED,
                 FuzzCoverageCounts.GAVE_WAY,

@@ -1,6 +1,5 @@
 package io.stowage.columns.expression;
 
-import java.util.function.Function;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.vector.IntArrays;
@@ -13,6 +12,7 @@ import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * Evaluates CASE, COALESCE, GREATEST and LEAST, which take each row's value from one of several
@@ -43,7 +43,8 @@ final class ConditionalExpressionEvaluators {
   }
 
   /** Evaluates a CASE whose rows are told the positions of their results. */
-  static ExpressionEvaluator chosenBy(Function<EvaluationContext, int[]> choice, List<ExpressionEvaluator> results) {
+  static ExpressionEvaluator chosenBy(
+      Function<EvaluationContext, int[]> choice, List<ExpressionEvaluator> results) {
     return context -> {
       BranchResults branches = new BranchResults(context);
       int[] chosen = choice.apply(context);

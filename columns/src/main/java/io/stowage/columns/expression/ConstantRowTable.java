@@ -1,13 +1,13 @@
 package io.stowage.columns.expression;
 
-import java.util.stream.IntStream;
+import io.stowage.columns.compare.KeyEquality;
+import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.columns.compare.KeyEquality;
 import java.util.List;
-import io.stowage.columns.vector.Vector;
-import io.stowage.columns.hash.RowHashes;
+import java.util.stream.IntStream;
 
 /** A hash table of constant rows, none of which has a NULL. */
 final class ConstantRowTable {

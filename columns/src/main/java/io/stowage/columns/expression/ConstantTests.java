@@ -1,22 +1,22 @@
 package io.stowage.columns.expression;
 
-import java.util.Optional;
-import io.stowage.model.type.DataType;
-import java.util.LinkedHashMap;
-import io.stowage.model.expr.Literal;
 import io.stowage.columns.function.RuntimeErrorRisk;
-import io.stowage.columns.vector.Vector;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import io.stowage.model.type.Value;
 import io.stowage.columns.vector.ArrayGathers;
-import java.util.Map;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntUnaryOperator;
-import io.stowage.model.expr.Expr;
+import java.util.stream.IntStream;
 
 /**
  * Many tests that compare the same expressions with constants, such as the parts of {@code (a, b)
@@ -33,18 +33,25 @@ record ConstantTests(List<Expr> subjects, Map<List<Value>, Integer> firstTests) 
     return of(tests, Expr::conjuncts, ScalarFunction.EQUAL);
   }
 
-  /** Of an OR of those, or of an AND of tests such as {@code a <> 1 OR b <> 2}, which is its negation. */
+  /**
+   * Of an OR of those, or of an AND of tests such as {@code a <> 1 OR b <> 2}, which is its
+   * negation.
+   */
   static Optional<ConstantTests> ofParts(FunctionCall connective) {
-    return connective.function() == ScalarFunction.OR ? ofEqualities(connective.arguments()) : of(connective.arguments(), Expr::disjuncts, ScalarFunction.NOT_EQUAL);
+    return connective.function() == ScalarFunction.OR
+        ? ofEqualities(connective.arguments())
+        : of(connective.arguments(), Expr::disjuncts, ScalarFunction.NOT_EQUAL);
   }
 
-  private static Optional<ConstantTests> of(List<Expr> tests, Function<Expr, List<Expr>> parts, ScalarFunction comparison) {
+  private static Optional<ConstantTests> of(
+      List<Expr> tests, Function<Expr, List<Expr>> parts, ScalarFunction comparison) {
     if (tests.size() < FEWEST) {
       return Optional.empty();
     }
     List<Expr> subjects = subjectsOf(parts.apply(tests.getFirst()), comparison);
     // Only the first subject is certain to be computed for every row.
-    if (subjects.isEmpty() || subjects.stream().skip(1).anyMatch(subject -> RuntimeErrorRisk.of(subject).matters())) {
+    if (subjects.isEmpty()
+        || subjects.stream().skip(1).anyMatch(subject -> RuntimeErrorRisk.of(subject).matters())) {
       return Optional.empty();
     }
     Map<List<Value>, Integer> firstTests = new LinkedHashMap<>();
@@ -53,7 +60,11 @@ record ConstantTests(List<Expr> subjects, Map<List<Value>, Integer> firstTests) 
       if (!subjectsOf(comparisons, comparison).equals(subjects)) {
         return Optional.empty();
       }
-      List<Value> constants = comparisons.stream().flatMap(one -> ((FunctionCall) one).arguments().stream().skip(1)).map(constant -> ((Literal) constant).value()).toList();
+      List<Value> constants =
+          comparisons.stream()
+              .flatMap(one -> ((FunctionCall) one).arguments().stream().skip(1))
+              .map(constant -> ((Literal) constant).value())
+              .toList();
       for (int from = 0; from < constants.size(); from += subjects.size()) {
         firstTests.putIfAbsent(constants.subList(from, from + subjects.size()), position);
       }
@@ -66,8 +77,11 @@ record ConstantTests(List<Expr> subjects, Map<List<Value>, Integer> firstTests) 
     boolean mayBeList = parts.size() == 1 && comparison == ScalarFunction.EQUAL;
     List<Expr> subjects = new ArrayList<>();
     for (Expr part : parts) {
-      if (!(part instanceof FunctionCall call) || !(call.function() == comparison || (mayBeList && call.function() == ScalarFunction.IN))
-          || !call.arguments().stream().skip(1).allMatch(argument -> isConstantFor(call.argument(0), argument))) {
+      if (!(part instanceof FunctionCall call)
+          || !(call.function() == comparison || (mayBeList && call.function() == ScalarFunction.IN))
+          || !call.arguments().stream()
+              .skip(1)
+              .allMatch(argument -> isConstantFor(call.argument(0), argument))) {
         return List.of();
       }
       subjects.add(call.argument(0));
@@ -76,14 +90,30 @@ record ConstantTests(List<Expr> subjects, Map<List<Value>, Integer> firstTests) 
   }
 
   private static boolean isConstantFor(Expr subject, Expr other) {
-    return other instanceof Literal(Value value, DataType type) && !value.equals(Value.NULL) && type.keyType().equals(subject.type().keyType());
+    return other instanceof Literal(Value value, DataType type)
+        && !value.equals(Value.NULL)
+        && type.keyType().equals(subject.type().keyType());
   }
 
-  /** Gives each row the {@code answer} for the first test that it meets, or for -1 if it meets none. */
-  Function<EvaluationContext, int[]> lookup(Function<Expr, ExpressionEvaluator> compiler, IntUnaryOperator answer) {
-    ConstantRowTable table = new ConstantRowTable(subjects.stream().map(Expr::type).toList(), List.copyOf(firstTests.keySet()));
-    int[] answers = IntStream.concat(IntStream.of(-1), firstTests.values().stream().mapToInt(test -> test)).map(answer).toArray();
+  /**
+   * Gives each row the {@code answer} for the first test that it meets, or for -1 if it meets none.
+   */
+  Function<EvaluationContext, int[]> lookup(
+      Function<Expr, ExpressionEvaluator> compiler, IntUnaryOperator answer) {
+    ConstantRowTable table =
+        new ConstantRowTable(
+            subjects.stream().map(Expr::type).toList(), List.copyOf(firstTests.keySet()));
+    int[] answers =
+        IntStream.concat(IntStream.of(-1), firstTests.values().stream().mapToInt(test -> test))
+            .map(answer)
+            .toArray();
     List<ExpressionEvaluator> values = subjects.stream().map(compiler).toList();
-    return context -> ArrayGathers.gather(answers, table.find(values.stream().map(value -> value.evaluate(context)).toArray(Vector[]::new)), context.rows(), context.arena());
+    return context ->
+        ArrayGathers.gather(
+            answers,
+            table.find(
+                values.stream().map(value -> value.evaluate(context)).toArray(Vector[]::new)),
+            context.rows(),
+            context.arena());
   }
 }

@@ -4,13 +4,10 @@ import static io.stowage.columns.expression.ComparisonEvaluator.EQUAL;
 import static io.stowage.columns.expression.ComparisonEvaluator.GREATER;
 import static io.stowage.columns.expression.ComparisonEvaluator.LESS;
 
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import io.stowage.columns.vector.LongVector;
-import java.util.function.Function;
 import io.stowage.columns.function.DecimalKernels;
 import io.stowage.columns.function.FunctionDefinitions;
 import io.stowage.columns.function.JsonFunctions;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -25,11 +22,14 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,10 +99,15 @@ final class ExpressionCompiler {
       }
       if (function == ScalarFunction.AND || function == ScalarFunction.OR) {
         Optional<ConstantTests> listed = ConstantTests.ofParts(call);
- if (listed.isPresent()) {
- // A row with a NULL is in no list, which is all that a filter for listed rows asks.
- return PredicateEvaluator.is((function == ScalarFunction.OR) == wanted ? lookedUp(call, listed.get()) : connective(call), wanted); }
-List<PredicateEvaluator> parts =
+        if (listed.isPresent()) {
+          // A row with a NULL is in no list, which is all that a filter for listed rows asks.
+          return PredicateEvaluator.is(
+              (function == ScalarFunction.OR) == wanted
+                  ? lookedUp(call, listed.get())
+                  : connective(call),
+              wanted);
+        }
+        List<PredicateEvaluator> parts =
             call.arguments().stream().map(a -> condition(a, wanted)).toList();
         boolean needsAll = (function == ScalarFunction.AND) == wanted;
         PredicateEvaluator sparse =
@@ -144,7 +149,7 @@ List<PredicateEvaluator> parts =
   private ExpressionEvaluator call(FunctionCall call) {
     return switch (call.function()) {
       case AND, OR -> connective(call);
-case IS_NULL, IS_NOT_NULL -> NonStrictFunctionEvaluators.truthOf(nullTest(call, true));
+      case IS_NULL, IS_NOT_NULL -> NonStrictFunctionEvaluators.truthOf(nullTest(call, true));
       case EQUAL -> comparison(call, EQUAL);
       case NOT_EQUAL -> comparison(call, LESS | GREATER);
       case LESS -> comparison(call, LESS);
@@ -175,17 +180,31 @@ case IS_NULL, IS_NOT_NULL -> NonStrictFunctionEvaluators.truthOf(nullTest(call, 
   }
 
   private ExpressionEvaluator connective(FunctionCall call) {
-    ExpressionEvaluator inTurn = new AndOrEvaluator(arguments(call), call.function() == ScalarFunction.OR ? 1 : 0, hasDenseBranches(call.arguments()));
-    return ConstantTests.ofParts(call).map(tests -> ConditionalExpressionEvaluators.firstTrue(
-        List.of(PredicateEvaluator.any(tests.subjects().stream().map(subject -> PredicateEvaluator.isNull(compile(subject), true)).toList())),
-        List.of(inTurn, lookedUp(call, tests)))).orElse(inTurn);
+    ExpressionEvaluator inTurn =
+        new AndOrEvaluator(
+            arguments(call),
+            call.function() == ScalarFunction.OR ? 1 : 0,
+            hasDenseBranches(call.arguments()));
+    return ConstantTests.ofParts(call)
+        .map(
+            tests ->
+                ConditionalExpressionEvaluators.firstTrue(
+                    List.of(
+                        PredicateEvaluator.any(
+                            tests.subjects().stream()
+                                .map(subject -> PredicateEvaluator.isNull(compile(subject), true))
+                                .toList())),
+                    List.of(inTurn, lookedUp(call, tests))))
+        .orElse(inTurn);
   }
 
   /** The value of an AND or OR of tests, for rows in which no subject is NULL. */
   private ExpressionEvaluator lookedUp(FunctionCall call, ConstantTests tests) {
     boolean ifListed = call.function() == ScalarFunction.OR;
-    Function<EvaluationContext, int[]> truths = tests.lookup(this::compile, test -> (test >= 0) == ifListed ? 1 : 0);
-    return context -> LongVector.truths(truths.apply(context), null, context.rows(), context.arena());
+    Function<EvaluationContext, int[]> truths =
+        tests.lookup(this::compile, test -> (test >= 0) == ifListed ? 1 : 0);
+    return context ->
+        LongVector.truths(truths.apply(context), null, context.rows(), context.arena());
   }
 
   private ExpressionEvaluator strict(FunctionCall call) {
@@ -244,14 +263,24 @@ case IS_NULL, IS_NOT_NULL -> NonStrictFunctionEvaluators.truthOf(nullTest(call, 
   }
 
   private ExpressionEvaluator caseOf(List<Expr> arguments) {
-    List<Expr> tests = IntStream.range(0, arguments.size() / 2).mapToObj(i -> arguments.get(2 * i)).toList();
-    return ConstantTests.ofEqualities(tests).map(constant -> caseByLookup(arguments, constant)).orElseGet(() -> caseInTurn(arguments));
+    List<Expr> tests =
+        IntStream.range(0, arguments.size() / 2).mapToObj(i -> arguments.get(2 * i)).toList();
+    return ConstantTests.ofEqualities(tests)
+        .map(constant -> caseByLookup(arguments, constant))
+        .orElseGet(() -> caseInTurn(arguments));
   }
 
   private ExpressionEvaluator caseByLookup(List<Expr> arguments, ConstantTests tests) {
     Map<Expr, Integer> results = new LinkedHashMap<>();
-    Function<EvaluationContext, int[]> choice = tests.lookup(this::compile, test -> results.computeIfAbsent(test < 0 ? arguments.getLast() : arguments.get(2 * test + 1), _ -> results.size()));
-    return ConditionalExpressionEvaluators.chosenBy(choice, results.keySet().stream().map(this::compile).toList());
+    Function<EvaluationContext, int[]> choice =
+        tests.lookup(
+            this::compile,
+            test ->
+                results.computeIfAbsent(
+                    test < 0 ? arguments.getLast() : arguments.get(2 * test + 1),
+                    _ -> results.size()));
+    return ConditionalExpressionEvaluators.chosenBy(
+        choice, results.keySet().stream().map(this::compile).toList());
   }
 
   private ExpressionEvaluator caseInTurn(List<Expr> arguments) {

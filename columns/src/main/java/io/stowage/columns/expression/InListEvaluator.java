@@ -1,9 +1,6 @@
 package io.stowage.columns.expression;
 
-import io.stowage.columns.compare.KeyEquality;
-import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.ArrayGathers;
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
@@ -21,15 +18,20 @@ final class InListEvaluator implements ExpressionEvaluator {
   InListEvaluator(ExpressionEvaluator value, DataType type, List<Value> literals) {
     this.value = value;
     containsNull = literals.contains(Value.NULL);
-    members = new ConstantRowTable(List.of(type), literals.stream().filter(v -> !v.equals(Value.NULL)).distinct().map(List::of).toList()); }
+    members =
+        new ConstantRowTable(
+            List.of(type),
+            literals.stream().filter(v -> !v.equals(Value.NULL)).distinct().map(List::of).toList());
+  }
 
-@Override
+  @Override
   public Vector evaluate(EvaluationContext context) {
     Vector values = value.evaluate(context);
     int size = values.size();
     int[] found =
         values instanceof LongVector longs && longs.codes() != null && longs.maxCode() < size
-            ? ArrayGathers.gather(members.contains(everyValueOf(longs)), longs.codes(), size, context.arena())
+            ? ArrayGathers.gather(
+                members.contains(everyValueOf(longs)), longs.codes(), size, context.arena())
             : members.contains(values);
     boolean[] nulls = values.nulls();
     if (containsNull) {

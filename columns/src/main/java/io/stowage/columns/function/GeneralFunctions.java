@@ -68,7 +68,6 @@ final class GeneralFunctions {
         define(ScalarFunction.TRY, NEGLIGIBLE).kernel(TolerantKernel::new),
         define(ScalarFunction.RANDOM, NONE).kernel(_ -> new RandomKernels()::doubles),
         define(ScalarFunction.RANDOM_UUID, NONE).kernel(_ -> new RandomKernels()::uuids),
-        
         define(ScalarFunction.KEY_HASH, NEGLIGIBLE));
   }
 }

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.layout.Scheme;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.external.ExternalSink;
@@ -14,12 +12,14 @@ import io.stowage.coordinator.taskplanning.TaskPlanningResult;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
@@ -74,7 +74,8 @@ record AdaptiveFragmentDecider(
   /** A launch without tasks, which gives the fragment an output without rows. */
   FragmentDecision skip(ReadyFragmentFinder.Fragment fragment) {
     if (sortsIntoRanges(fragment.plan())) {
-      return new FragmentDecision.Launch(fragment.plan(), withOwnBounds(fragment.plan()), List.of(), Optional.empty());
+      return new FragmentDecision.Launch(
+          fragment.plan(), withOwnBounds(fragment.plan()), List.of(), Optional.empty());
     }
     return chooseRangeBounds(fragment.plan())
         .orElseGet(
@@ -95,11 +96,14 @@ record AdaptiveFragmentDecider(
   }
 
   private static boolean sortsIntoRanges(PhysicalPlan fragment) {
-    return fragment.operator() instanceof SpreadWindow spread && spread.step() == SpreadWindow.Step.RANGES;
+    return fragment.operator() instanceof SpreadWindow spread
+        && spread.step() == SpreadWindow.Step.RANGES;
   }
 
   private PhysicalPlan withOwnBounds(PhysicalPlan ranges) {
-    return sampledBounds(ranges).map(scheme -> WindowSummaries.withBounds(ranges, scheme)).orElse(ranges);
+    return sampledBounds(ranges)
+        .map(scheme -> WindowSummaries.withBounds(ranges, scheme))
+        .orElse(ranges);
   }
 
   private Optional<FragmentDecision> chooseRangeBounds(PhysicalPlan fragment) {

@@ -426,9 +426,13 @@ public final class AdaptivePlanRunner {
             .distinct()
             .toList());
     Set<PhysicalPlan> needless = needlessFragments();
-    Optional<PhysicalPlan> window = ready.stream().map(ReadyFragmentFinder.Fragment::plan)
-        .filter(fragment -> !needless.contains(fragment))
-        .flatMap(PhysicalPlan::nodes).filter(WindowSummaries::lacksSummary).findFirst();
+    Optional<PhysicalPlan> window =
+        ready.stream()
+            .map(ReadyFragmentFinder.Fragment::plan)
+            .filter(fragment -> !needless.contains(fragment))
+            .flatMap(PhysicalPlan::nodes)
+            .filter(WindowSummaries::lacksSummary)
+            .findFirst();
     if (window.isPresent()) {
       summarize(window.get());
       return Optional.empty();
@@ -475,7 +479,9 @@ public final class AdaptivePlanRunner {
   /** Runs the stage that a window needs first. Its rows are read where they are. */
   private void summarize(PhysicalPlan window) throws InterruptedException {
     PhysicalPlan plan = WindowSummaries.stageFor(window);
-    var launch = (FragmentDecision.Launch) newAdapter().decide(new ReadyFragmentFinder.Fragment(plan, Optional.empty()));
+    var launch =
+        (FragmentDecision.Launch)
+            newAdapter().decide(new ReadyFragmentFinder.Fragment(plan, Optional.empty()));
     var summary = new StageExecution(idFor(plan, 0), plan, Optional.empty(), launch.assignments());
     dispatcher.run(List.of(summary), thresholds.relayLimits());
     excessBytes += budget.charge(List.of(summary));

@@ -1,14 +1,12 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.Window;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
@@ -16,7 +14,9 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.Window;
 import io.stowage.optimizer.HotKeySplit;
 import java.util.Comparator;
 import java.util.List;
@@ -31,9 +31,7 @@ record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
   /** A key is hot if it alone would give its task this many times its share. */
   private static final double HOT_SHARES = 2;
 
-  /**
-   * The hot keys in the inputs of an operator that need not bring all their rows to one task.
-   */
+  /** The hot keys in the inputs of an operator that need not bring all their rows to one task. */
   Stream<HotKeySplit> at(PhysicalPlan node) {
     if (node.operator() instanceof PhysicalJoin joining) {
       Join join = joining.join();
@@ -42,7 +40,9 @@ record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
           .flatMap(side -> in(side.of(node.inputs()), join.keysOn(side)).stream());
     }
     if (node.operator() instanceof Window window) {
-      return SpreadWindow.needsOnlyTotals(window) || SpreadWindow.canRunInRanges(window) ? in(node.input(), window.keys()).stream() : Stream.empty();
+      return SpreadWindow.needsOnlyTotals(window) || SpreadWindow.canRunInRanges(window)
+          ? in(node.input(), window.keys()).stream()
+          : Stream.empty();
     }
     Optional<Aggregate> aggregate =
         node.operator() instanceof StreamAggregate stream

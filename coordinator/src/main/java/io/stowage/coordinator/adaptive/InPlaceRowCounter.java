@@ -1,6 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.Fold;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
@@ -19,6 +18,7 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
@@ -114,7 +114,9 @@ record InPlaceRowCounter(
   private static PhysicalPlan withoutExchanges(PhysicalPlan node) {
     List<PhysicalPlan> inputs =
         node.inputs().stream().map(InPlaceRowCounter::withoutExchanges).toList();
-    if (node.operator() instanceof Exchange || node.operator() instanceof Sort || node.operator() instanceof Fold) {
+    if (node.operator() instanceof Exchange
+        || node.operator() instanceof Sort
+        || node.operator() instanceof Fold) {
       return inputs.getFirst();
     }
     return new PhysicalPlan(

@@ -118,8 +118,11 @@ final class MidQueryReplanner {
 
   /** Gives a window the finished stage that has summarized its rows. */
   void attach(StageExecution summary, PhysicalPlan window) {
-    JobPlan reading = ReadyFragmentFinder.replace(plan, window, WindowSummaries.reading(window, summary));
-    plan = ReadyFragmentFinder.materialize(reading, summary.plan(), summary.id(), summary.plan(), measured.keySet());
+    JobPlan reading =
+        ReadyFragmentFinder.replace(plan, window, WindowSummaries.reading(window, summary));
+    plan =
+        ReadyFragmentFinder.materialize(
+            reading, summary.plan(), summary.id(), summary.plan(), measured.keySet());
     finished.add(summary.id());
     measured.put(summary.id(), summary.output());
     PlanChecker.checkPinned(plan, tables());

@@ -1,12 +1,11 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.JobPlan;
@@ -22,6 +21,7 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopN;
@@ -197,10 +197,18 @@ final class NeedlessFragmentFinder {
       case HashAggregate hash -> !hash.aggregate().keys().isEmpty();
       case StreamAggregate stream -> !stream.aggregate().keys().isEmpty();
       case PartialAggregate partial -> !partial.aggregate().keys().isEmpty();
-      case Exchange _, Fold _, Filter _, Project _, Sort _, Window _, Limit _, PartialLimit _, TopN _ ->
+      case Exchange _,
+          Fold _,
+          Filter _,
+          Project _,
+          Sort _,
+          Window _,
+          Limit _,
+          PartialLimit _,
+          TopN _ ->
           true;
       case SpreadWindow _ -> input == 0;
- case PhysicalOperator _ -> false;
+      case PhysicalOperator _ -> false;
     };
   }
 }

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
@@ -9,6 +7,7 @@ import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.Join;
@@ -24,6 +23,7 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -66,8 +66,9 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
               Map.of(series.column(), series.count() * series.column().type().width()));
       case Project _, Sort _, Exchange _ -> of(node.input(), data).keeping(node.columns());
       case Window window -> window.rankLimit().isEmpty() ? of(node.input(), data) : NOTHING;
-      case SpreadWindow spread -> spread.step() == SpreadWindow.Step.SUMMARY ? NOTHING : of(node.input(), data);
- case PhysicalJoin joining -> preserved(joining.join(), node, data);
+      case SpreadWindow spread ->
+          spread.step() == SpreadWindow.Step.SUMMARY ? NOTHING : of(node.input(), data);
+      case PhysicalJoin joining -> preserved(joining.join(), node, data);
       case Values _,
           Filter _,
           Expand _,
@@ -75,7 +76,8 @@ record OutputSizeLowerBound(long rows, Map<Column, Long> columnBytes) {
           UnionAll _,
           HashAggregate _,
           StreamAggregate _,
-          PartialAggregate _, Fold _,
+          PartialAggregate _,
+          Fold _,
           TopNPerGroup _,
           Limit _,
           TopN _,

@@ -142,7 +142,9 @@ final class ReadyFragmentFinder {
                   : Optional.empty()));
       return false;
     }
-    if (free && WindowSummaries.lacksSummary(node) && !WindowSummaries.canBeReadAgain(node.input())) {
+    if (free
+        && WindowSummaries.lacksSummary(node)
+        && !WindowSummaries.canBeReadAgain(node.input())) {
       ready.add(new Fragment(node.input(), Optional.empty()));
       return false;
     }

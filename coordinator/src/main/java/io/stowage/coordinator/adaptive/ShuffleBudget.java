@@ -1,6 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.taskplanning.AssignedInput;
@@ -13,6 +12,7 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.PlanWalk;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.DataSize;
@@ -249,8 +249,11 @@ final class ShuffleBudget {
         assignments.stream().filter(assignment -> assignment.inputs().containsKey(number));
     return switch (movement) {
       case ExchangeKind.Repartition _, ExchangeKind.Gather _ -> senders.output().bytes();
-      case ExchangeKind.Broadcast _ when senders.plan().operator() instanceof SpreadWindow window && window.step() == SpreadWindow.Step.SUMMARY -> 0;
- case ExchangeKind.Broadcast _ ->
+      case ExchangeKind.Broadcast _
+          when senders.plan().operator() instanceof SpreadWindow window
+              && window.step() == SpreadWindow.Step.SUMMARY ->
+          0;
+      case ExchangeKind.Broadcast _ ->
           senders.output().bytes()
               * receivers
                   .map(assignment -> List.of(assignment.cuts(), assignment.preferred().getFirst()))

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.SpreadWindow;
 import com.google.common.math.LongMath;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
@@ -17,6 +16,7 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.UnionAll;

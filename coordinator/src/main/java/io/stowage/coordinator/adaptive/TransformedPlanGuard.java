@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
-import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
@@ -61,7 +60,6 @@ final class TransformedPlanGuard {
   private static final int MOST_SKEW = 64;
 
   private static final int LEAST_GROWTH = 2;
-  
 
   private final JobPlan plain;
   private final AttemptDataTracker data;
@@ -77,8 +75,6 @@ final class TransformedPlanGuard {
   private long movedBytes;
   private long spareBytes;
   private boolean isSureToFinish;
-
-  
 
   TransformedPlanGuard(
       JobPlan plain, AttemptDataTracker data, TaskPlacement placement, InPlaceRowCounter counter) {
@@ -130,7 +126,6 @@ final class TransformedPlanGuard {
       throws InterruptedException {
     boolean isAllowed;
     if (isSureToFinish
-        
         && launch
             .stage()
             .nodes()
@@ -139,8 +134,7 @@ final class TransformedPlanGuard {
     } else if (ReadyFragmentFinder.isSame(launch.subtree(), job.plan().root())) {
       isAllowed = allows(bytes, 0);
     } else {
-      isAllowed =
-          bytes == 0 || allowsBeforeOthers(launch.subtree(), bytes, job, running);
+      isAllowed = bytes == 0 || allowsBeforeOthers(launch.subtree(), bytes, job, running);
     }
     movedBytes += isAllowed ? bytes : 0;
     return isAllowed;

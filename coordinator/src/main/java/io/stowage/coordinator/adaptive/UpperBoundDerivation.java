@@ -1,9 +1,5 @@
 package io.stowage.coordinator.adaptive;
 
-import io.stowage.model.plan.PhysicalOperator;
-import java.util.Optional;
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import com.google.common.collect.Lists;
 import io.stowage.coordinator.adaptive.OutputSizeUpperBound.ColumnBound;
 import io.stowage.coordinator.adaptive.OutputSizeUpperBound.KeyRepeats;
@@ -14,6 +10,7 @@ import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
@@ -22,6 +19,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.PlanWalk;
 import io.stowage.model.plan.Project;
@@ -29,6 +27,7 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -44,6 +43,7 @@ import io.stowage.model.type.DataSize;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -82,11 +82,16 @@ final class UpperBoundDerivation {
         .sum();
   }
 
-  /** A union may have more bytes than its inputs, since it can return one of their columns twice. */
+  /**
+   * A union may have more bytes than its inputs, since it can return one of their columns twice.
+   */
   private double bytesToMove(PhysicalPlan input) {
     PhysicalOperator operator = input.operator();
-    return operator instanceof Exchange || operator instanceof Sort || NaiveShuffleMeteringPoints.shrinks(operator)
-        ? bytesToMove(input.input()) : of(input).bytes();
+    return operator instanceof Exchange
+            || operator instanceof Sort
+            || NaiveShuffleMeteringPoints.shrinks(operator)
+        ? bytesToMove(input.input())
+        : of(input).bytes();
   }
 
   OutputSizeUpperBound of(PhysicalPlan node) {
@@ -107,7 +112,15 @@ final class UpperBoundDerivation {
       case Filter _, Sort _, Exchange _, TopNPerGroup _, TopN _, PartialLimit _ -> of(node.input());
       case Fold fold -> {
         OutputSizeUpperBound rows = of(node.input());
-        yield OutputSizeUpperBound.of(rows.rows(), node.columns(), column -> fold.repeats().equals(Optional.of(column)) ? ColumnBound.ANY : rows.column(column), rows.keys()).within(rows.bytes());
+        yield OutputSizeUpperBound.of(
+                rows.rows(),
+                node.columns(),
+                column ->
+                    fold.repeats().equals(Optional.of(column))
+                        ? ColumnBound.ANY
+                        : rows.column(column),
+                rows.keys())
+            .within(rows.bytes());
       }
       case Limit limit -> of(node.input()).keeping((double) limit.count(), node.columns());
       case Window _, SpreadWindow _, PartialAggregate _ ->

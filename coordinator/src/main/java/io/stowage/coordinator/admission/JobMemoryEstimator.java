@@ -1,12 +1,11 @@
 package io.stowage.coordinator.admission;
 
 import io.stowage.catalog.placement.Copyset;
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -21,6 +20,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -88,8 +88,10 @@ public record JobMemoryEstimator(int workers) {
           Unnest _,
           MergeJoin _,
           StreamAggregate _,
-          PartialAggregate _, Fold _,
-          Window _, SpreadWindow _,
+          PartialAggregate _,
+          Fold _,
+          Window _,
+          SpreadWindow _,
           Limit _,
           PartialLimit _,
           UnionAll _,

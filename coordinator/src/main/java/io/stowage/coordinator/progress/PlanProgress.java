@@ -69,7 +69,8 @@ public final class PlanProgress implements DispatchListener {
   }
 
   /** Records the actuals of a stage, which may have run apart from any wave. */
-  public synchronized void sideStageFinished(StageExecution stage, Map<PhysicalPlan, DataSize> measured) {
+  public synchronized void sideStageFinished(
+      StageExecution stage, Map<PhysicalPlan, DataSize> measured) {
     Iterator<OperatorActuals> inOrder = OperatorActuals.of(stage, measured).iterator();
     stage.plan().nodes().forEachOrdered(node -> actuals.put(node, inOrder.next()));
   }

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import java.util.stream.Stream;
@@ -22,7 +22,8 @@ public final class NaiveExchangePointFinder {
    * and unions that only prepare rows for it.
    */
   public static Stream<PhysicalPlan> of(PhysicalPlan twin) {
-    return NaiveShuffleMeteringPoints.naiveInputs(twin).stream().flatMap(NaiveExchangePointFinder::beneath);
+    return NaiveShuffleMeteringPoints.naiveInputs(twin).stream()
+        .flatMap(NaiveExchangePointFinder::beneath);
   }
 
   public static boolean movesNothing(PhysicalPlan input) {
@@ -38,7 +39,10 @@ public final class NaiveExchangePointFinder {
             .nodes()
             .noneMatch(
                 node ->
-                    node.operator() instanceof Sort || node.operator() instanceof SpreadWindow || node.operator() instanceof Fold || node.operator() instanceof HashAggregate);
+                    node.operator() instanceof Sort
+                        || node.operator() instanceof SpreadWindow
+                        || node.operator() instanceof Fold
+                        || node.operator() instanceof HashAggregate);
   }
 
   public static boolean isReplicated(PhysicalPlan node) {

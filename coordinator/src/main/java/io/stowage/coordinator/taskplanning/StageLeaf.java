@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
@@ -12,6 +11,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.RecursiveRows;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.stage.TaskInput;
@@ -61,8 +61,13 @@ record StageLeaf(
         MaterializedScan scan = (MaterializedScan) node.input().operator();
         if (scan.columns().contains(SpreadWindow.RANGE)) {
           // Like the samples for their bounds, the summaries of ranges are no shuffled rows.
-          List<Integer> all = IntStream.range(0, locations.taskOutputs(scan.outputId()).size()).boxed().toList();
-          yield new StageLeaf(node, number, List.of(), _ -> new AssignedInput.SomeSenders(scan.outputId(), all, true));
+          List<Integer> all =
+              IntStream.range(0, locations.taskOutputs(scan.outputId()).size()).boxed().toList();
+          yield new StageLeaf(
+              node,
+              number,
+              List.of(),
+              _ -> new AssignedInput.SomeSenders(scan.outputId(), all, true));
         }
         yield movement instanceof ExchangeKind.Align
             ? new StageLeaf(

@@ -2,7 +2,6 @@ package io.stowage.coordinator.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -37,6 +36,7 @@ import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.TaskOutcome;
@@ -103,10 +103,6 @@ final class PlanRunnerFixture implements AutoCloseable {
         Stage stage, List<Task> tasks, Supplier<CompletableFuture<List<TaskOutcome>>> send);
   }
 
-  /**
-   * A finished job: how it was planned at first, how it ran, and its rows as text if it wrote no
-   * table.
-   */
   /** Runs a query, whose rows must be those of the naive plan, and its bytes no more. */
   FinishedJob runWithinBound(String sql) throws InterruptedException {
     OptimizerSettings given = settings;
@@ -114,11 +110,19 @@ final class PlanRunnerFixture implements AutoCloseable {
     FinishedJob naive = run(sql);
     settings = given;
     FinishedJob job = run(sql);
-    assertThat(job.executed().metrics().naiveBytes()).as(sql).isBetween(job.shuffled(), naive.shuffled());
-    assertThat(job.rows().stream().sorted().toList()).as(sql).isEqualTo(naive.rows().stream().sorted().toList());
+    assertThat(job.executed().metrics().naiveBytes())
+        .as(sql)
+        .isBetween(job.shuffled(), naive.shuffled());
+    assertThat(job.rows().stream().sorted().toList())
+        .as(sql)
+        .isEqualTo(naive.rows().stream().sorted().toList());
     return job;
   }
 
+  /**
+   * A finished job: how it was planned at first, how it ran, and its rows as text if it wrote no
+   * table.
+   */
   record FinishedJob(JobPlan planned, ExecutedPlan executed, List<String> rows) {
     long shuffled() {
       return executed.metrics().counters().shuffledBytes();

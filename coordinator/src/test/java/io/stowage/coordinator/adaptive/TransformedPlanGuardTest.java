@@ -2,8 +2,8 @@ package io.stowage.coordinator.adaptive;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.model.type.DataSize;
 import io.stowage.coordinator.adaptive.PlanRunnerFixture.FinishedJob;
+import io.stowage.model.type.DataSize;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
@@ -51,7 +51,10 @@ class TransformedPlanGuardTest {
   }
 
   private static long mostRows(FinishedJob job) {
-    return job.executed().measured().values().stream().mapToLong(DataSize::rows).max().orElseThrow();
+    return job.executed().measured().values().stream()
+        .mapToLong(DataSize::rows)
+        .max()
+        .orElseThrow();
   }
 
   @Test
@@ -92,7 +95,8 @@ class TransformedPlanGuardTest {
         fixture.run(
             "SELECT region, sum(pallet) FROM weighings JOIN offers USING (kg) GROUP BY region ORDER BY region");
 
-    assertThat(job.executed().bytesGivenUp().orElse(0)).isZero(); assertThat(job.rows()).hasSize(11);
+    assertThat(job.executed().bytesGivenUp().orElse(0)).isZero();
+    assertThat(job.rows()).hasSize(11);
     assertThat(job.shuffled()).isLessThan(100_000);
   }
 
@@ -104,7 +108,9 @@ class TransformedPlanGuardTest {
         fixture.run(
             "SELECT upper(a.region), count(b.id) FROM offers a LEFT JOIN offers b USING (class) GROUP BY 1 ORDER BY 1");
 
-    assertThat(mostRows(job)).isLessThan(5_000_000); assertThat(job.rows()).hasSize(11); assertThat(job.shuffled()).isLessThanOrEqualTo(job.executed().metrics().naiveBytes());
+    assertThat(mostRows(job)).isLessThan(5_000_000);
+    assertThat(job.rows()).hasSize(11);
+    assertThat(job.shuffled()).isLessThanOrEqualTo(job.executed().metrics().naiveBytes());
   }
 
   @ParameterizedTest
@@ -122,7 +128,8 @@ class TransformedPlanGuardTest {
     FinishedJob job =
         fixture.run(
             "SELECT a.region, %s FROM offers a JOIN offers b USING (class) GROUP BY 1 ORDER BY 1"
-                .formatted(result)); assertThat(mostRows(job)).isLessThan(5_000_000);
+                .formatted(result));
+    assertThat(mostRows(job)).isLessThan(5_000_000);
     assertThat(job.rows()).hasSize(11);
   }
 
@@ -146,8 +153,10 @@ class TransformedPlanGuardTest {
 
   @Test
   void pairsThatCannotBeCountedEarnNothing() throws InterruptedException {
-    fixture.run("CREATE TABLE t AS SELECT i AS id, 3 * i AS label, i::text AS code FROM generate_series(1, 300000) i");
-    withinBound("SELECT count(*) FROM (SELECT DISTINCT code FROM t) a JOIN t c ON a.code::int IN (c.id, c.label) JOIN t b ON a.code::int IN (b.id, b.label)");
+    fixture.run(
+        "CREATE TABLE t AS SELECT i AS id, 3 * i AS label, i::text AS code FROM generate_series(1, 300000) i");
+    withinBound(
+        "SELECT count(*) FROM (SELECT DISTINCT code FROM t) a JOIN t c ON a.code::int IN (c.id, c.label) JOIN t b ON a.code::int IN (b.id, b.label)");
   }
 
   @Test

@@ -1,29 +1,29 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Arrays;
-import io.stowage.model.plan.Aggregate;
-import io.stowage.execution.operator.TaskContext;
-import java.util.stream.IntStream;
-import io.stowage.model.plan.Fold;
-import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.execution.memory.MemoryReservation;
-import org.jspecify.annotations.Nullable;
-import io.stowage.model.expr.Column;
-import io.stowage.model.expr.AggregateCall;
-import io.stowage.execution.operator.BucketCursor;
-import io.stowage.model.type.DataType;
-import java.util.Optional;
-import io.stowage.execution.operator.BatchOperator;
-import io.stowage.execution.operator.CoalesceBatchesOperator;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.expr.AggregateFunction;
-import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.operator.SingleInputOperator;
-import java.util.List;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.VectorArena;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BucketCursor;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Fold;
+import io.stowage.model.type.DataType;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a {@link Fold}. It groups a stretch of rows in a hash table, and returns the groups when the
@@ -58,10 +58,22 @@ public final class FoldOperator extends SingleInputOperator {
 
   /** With {@code keepsOrder}, the input is sorted by some of the keys. */
   public FoldOperator(TaskContext context, Fold plan, BatchOperator input, boolean keepsOrder) {
-    super(AggregateAccumulatorSet.bounded(Aggregate.of(plan.keys(), plan.extremes()), new CoalesceBatchesOperator(input)));
+    super(
+        AggregateAccumulatorSet.bounded(
+            Aggregate.of(plan.keys(), plan.extremes()), new CoalesceBatchesOperator(input)));
     List<AggregateCall> calls = new ArrayList<>(plan.extremes());
-    plan.repeats().ifPresent(repeats -> calls.add(new AggregateCall(repeats, AggregateFunction.SUM, Optional.of(repeats), Optional.empty())));
-    calls.add(new AggregateCall(new Column(-1, "rows", DataType.BIGINT), AggregateFunction.COUNT, Optional.empty(), Optional.empty()));
+    plan.repeats()
+        .ifPresent(
+            repeats ->
+                calls.add(
+                    new AggregateCall(
+                        repeats, AggregateFunction.SUM, Optional.of(repeats), Optional.empty())));
+    calls.add(
+        new AggregateCall(
+            new Column(-1, "rows", DataType.BIGINT),
+            AggregateFunction.COUNT,
+            Optional.empty(),
+            Optional.empty()));
     Aggregate aggregate = Aggregate.of(plan.keys(), calls);
     this.plan = plan;
     this.keepsOrder = keepsOrder;
@@ -107,8 +119,10 @@ public final class FoldOperator extends SingleInputOperator {
       boolean checks = rows < ROWS_BEFORE_CHECK && rows + batch.rows() >= ROWS_BEFORE_CHECK;
       rows += batch.rows();
       long bytes = groups.bytesWith(Batch.TARGET_ROWS);
-      if (bytes > LARGEST_TABLE_BYTES || !memory.tryResize(bytes)
-          || (groups.size() >= ROWS_BEFORE_CHECK && (keepsOrder || buckets.orElse(BucketCursor.SINGLE).bucket() != bucket))) {
+      if (bytes > LARGEST_TABLE_BYTES
+          || !memory.tryResize(bytes)
+          || (groups.size() >= ROWS_BEFORE_CHECK
+              && (keepsOrder || buckets.orElse(BucketCursor.SINGLE).bucket() != bucket))) {
         return;
       }
       if (checks && !areKeysClose && isHopeless(rows)) {
@@ -125,7 +139,8 @@ public final class FoldOperator extends SingleInputOperator {
     }
     Batch states = groups.states(0, groups.size());
     long[] counts = ((LongVector) states.column(states.width() - 1)).values();
-    return Arrays.stream(counts, 0, groups.size()).allMatch(count -> count <= LARGEST_HARMLESS_GROUP);
+    return Arrays.stream(counts, 0, groups.size())
+        .allMatch(count -> count <= LARGEST_HARMLESS_GROUP);
   }
 
   /** A group of too few rows to pay for a count is returned as so many rows. */
@@ -138,7 +153,8 @@ public final class FoldOperator extends SingleInputOperator {
     for (int group = 0; group < repeats.length; group++) {
       repeats[group] = counts[group] - 1 + (earlier.isNull(group) ? 0 : earlierRepeats[group]);
       if (repeats[group] < 0) {
-        throw new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a join has more rows than a BIGINT can count");
+        throw new StowageException(
+            SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a join has more rows than a BIGINT can count");
       }
       size += repeats[group] < Fold.FEWEST_REPEATS ? 1 + (int) repeats[group] : 1;
     }

@@ -1,17 +1,8 @@
 package io.stowage.execution.task;
 
-import io.stowage.execution.aggregate.FoldOperator;
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.Aggregate;
-import java.util.function.BiFunction;
-import io.stowage.execution.window.WindowAcrossRanges;
-import io.stowage.model.plan.JoinKind;
-import io.stowage.model.expr.Literal;
-import io.stowage.model.plan.SpreadWindow;
-import java.util.stream.IntStream;
-import io.stowage.execution.window.RangeSummaryOperator;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.aggregate.DistinctAggregateFusion;
+import io.stowage.execution.aggregate.FoldOperator;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
 import io.stowage.execution.aggregate.StreamAggregateOperator;
@@ -37,17 +28,23 @@ import io.stowage.execution.sort.SubpartitionGroupingOperator;
 import io.stowage.execution.sort.TopNOperator;
 import io.stowage.execution.spill.BucketingOperator;
 import io.stowage.execution.window.FirstOfGroupOperator;
+import io.stowage.execution.window.RangeSummaryOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
+import io.stowage.execution.window.WindowAcrossRanges;
 import io.stowage.execution.window.WindowOperator;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MaterializedScan;
@@ -58,6 +55,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -74,7 +72,9 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -165,8 +165,8 @@ final class OperatorTreeBuilder {
           WindowOperator.ofSingleRows(window, input(node));
       case Window window -> new WindowOperator(context, window, input(node));
       case Fold fold -> new FoldOperator(context, fold, input(node), !node.order().isEmpty());
- case SpreadWindow spread -> spreadWindow(node, spread);
- case TopNPerGroup plan ->
+      case SpreadWindow spread -> spreadWindow(node, spread);
+      case TopNPerGroup plan ->
           node.order().isEmpty()
               ? new TopNPerGroupOperator(context, plan, input(node))
               : new FirstOfGroupOperator(plan, input(node));
@@ -288,8 +288,16 @@ final class OperatorTreeBuilder {
       case TOTALS -> new LazyOperator(node.columns(), () -> joinedToTotals(node, spread.totals()));
       case RANGES -> input(node);
       case SUMMARY -> new RangeSummaryOperator(spread, leaves.partition(), input(node));
-      case ACROSS_RANGES -> new LazyOperator(node.columns(),
-          () -> WindowAcrossRanges.of(context, spread, leaves.partition(), build(node.inputs().getLast()), () -> input(node)));
+      case ACROSS_RANGES ->
+          new LazyOperator(
+              node.columns(),
+              () ->
+                  WindowAcrossRanges.of(
+                      context,
+                      spread,
+                      leaves.partition(),
+                      build(node.inputs().getLast()),
+                      () -> input(node)));
     };
   }
 
@@ -301,13 +309,24 @@ final class OperatorTreeBuilder {
       renamed.set(keys.size(), new Column(-1 - keys.size(), key.name(), key.type()));
       keys.add(new Join.Key(key, renamed.get(keys.size()), true));
     }
-    HashJoin join = new HashJoin(new Join(JoinKind.INNER, keys, Literal.TRUE, node.columns()), JoinSide.RIGHT);
-    SharedJoinBuildCache.LoadedBuild merged = shared(join, node.inputs().getLast(), (lasting, states) ->
-        ProjectOperator.picking(renamed, IntStream.range(0, renamed.size()).toArray(), new HashAggregateOperator(lasting, new HashAggregate(totals), states)));
+    HashJoin join =
+        new HashJoin(new Join(JoinKind.INNER, keys, Literal.TRUE, node.columns()), JoinSide.RIGHT);
+    SharedJoinBuildCache.LoadedBuild merged =
+        shared(
+            join,
+            node.inputs().getLast(),
+            (lasting, states) ->
+                ProjectOperator.picking(
+                    renamed,
+                    IntStream.range(0, renamed.size()).toArray(),
+                    new HashAggregateOperator(lasting, new HashAggregate(totals), states)));
     return new HashJoinOperator(context, join, merged.side(), input(node), !node.order().isEmpty());
   }
 
-  private SharedJoinBuildCache.LoadedBuild shared(HashJoin join, NumberedPlanNode build, BiFunction<TaskContext, BatchOperator, BatchOperator> prepare) {
+  private SharedJoinBuildCache.LoadedBuild shared(
+      HashJoin join,
+      NumberedPlanNode build,
+      BiFunction<TaskContext, BatchOperator, BatchOperator> prepare) {
     SharedJoinBuildCache.LoadedBuild shared =
         builds.get(
             build.number(),
@@ -318,7 +337,10 @@ final class OperatorTreeBuilder {
                       lasting,
                       join.join(),
                       join.build(),
-                      prepare.apply(lasting, new OperatorTreeBuilder(lasting, leaves, metrics, builds).build(build)))) {
+                      prepare.apply(
+                          lasting,
+                          new OperatorTreeBuilder(lasting, leaves, metrics, builds)
+                              .build(build)))) {
                 return new SharedJoinBuildCache.LoadedBuild(
                     SharedJoinBuildSide.load(lasting, join, rows),
                     rows.buildFilters(),

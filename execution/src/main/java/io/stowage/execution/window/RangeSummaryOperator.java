@@ -1,24 +1,24 @@
 package io.stowage.execution.window;
 
-import io.stowage.execution.operator.BatchOperator;
-import io.stowage.execution.operator.KeyChangeDetector;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.vector.Batch;
-import java.util.ArrayList;
-import java.util.Objects;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.model.plan.SpreadWindow;
+import io.stowage.execution.aggregate.AggregateAccumulator;
 import io.stowage.execution.aggregate.AggregateArgumentReader;
-import io.stowage.execution.operator.SingleInputOperator;
-import java.util.Iterator;
+import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.KeyChangeDetector;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
-import io.stowage.execution.aggregate.AggregateAccumulator;
 import io.stowage.model.expr.SortKey;
-import java.util.stream.Stream;
+import io.stowage.model.plan.SpreadWindow;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Summarizes one sorted range of a {@link SpreadWindow}. Only its first and its last partition can
@@ -55,7 +55,9 @@ public final class RangeSummaryOperator extends SingleInputOperator {
 
   private List<Part> summarize() {
     KeyChangeDetector partitions = new KeyChangeDetector(input.positionsOf(plan.window().keys()));
-    KeyChangeDetector peers = new KeyChangeDetector(input.positionsOf(plan.rangeOrder().stream().map(SortKey::column).toList()));
+    KeyChangeDetector peers =
+        new KeyChangeDetector(
+            input.positionsOf(plan.rangeOrder().stream().map(SortKey::column).toList()));
     List<Part> parts = new ArrayList<>();
     long position = 0;
     input.allowReuse();
@@ -81,8 +83,10 @@ public final class RangeSummaryOperator extends SingleInputOperator {
   /** The rows that this range has of one partition. */
   private final class Part {
     private final List<AggregateCall> calls = plan.totals().calls();
-    private final List<AggregateAccumulator> states = calls.stream().map(AggregateAccumulator::of).toList();
-    private final List<AggregateArgumentReader> arguments = calls.stream().map(call -> new AggregateArgumentReader(call, input.columns())).toList();
+    private final List<AggregateAccumulator> states =
+        calls.stream().map(AggregateAccumulator::of).toList();
+    private final List<AggregateArgumentReader> arguments =
+        calls.stream().map(call -> new AggregateArgumentReader(call, input.columns())).toList();
     private final int edgeRows = plan.edgeRows();
     private final long start;
     private long count;
@@ -116,10 +120,17 @@ public final class RangeSummaryOperator extends SingleInputOperator {
 
     Stream<Batch> rows() {
       Batch first = Objects.requireNonNull(head);
-      Batch totals = Batch.of(1, LongVector.of(range), LongVector.of(start + count), LongVector.of(count), LongVector.of(peerGroups))
-          .beside(Batch.of(1, states.stream().map(state -> state.states(0, 1)).toList()))
-          .beside(first.slice(0, 1));
-      return Stream.of(Stream.of(totals),
+      Batch totals =
+          Batch.of(
+                  1,
+                  LongVector.of(range),
+                  LongVector.of(start + count),
+                  LongVector.of(count),
+                  LongVector.of(peerGroups))
+              .beside(Batch.of(1, states.stream().map(state -> state.states(0, 1)).toList()))
+              .beside(first.slice(0, 1));
+      return Stream.of(
+              Stream.of(totals),
               Stream.of(first).filter(_ -> edgeRows > 0).map(rows -> edge(rows, start)),
               Stream.ofNullable(tail).map(rows -> edge(rows, start + count - rows.rows())))
           .flatMap(batches -> batches);
@@ -127,8 +138,10 @@ public final class RangeSummaryOperator extends SingleInputOperator {
 
     private Batch edge(Batch rows, long position) {
       int size = rows.rows();
-      List<Column> totals = columns.subList(columns.indexOf(SpreadWindow.ROWS), columns.size() - edgeColumns.length);
-      return Batch.of(size, LongVector.constant(range, size), LongVector.generate(size, i -> position + i))
+      List<Column> totals =
+          columns.subList(columns.indexOf(SpreadWindow.ROWS), columns.size() - edgeColumns.length);
+      return Batch.of(
+              size, LongVector.constant(range, size), LongVector.generate(size, i -> position + i))
           .beside(Batch.allNull(ColumnPositions.types(totals), size))
           .beside(rows);
     }

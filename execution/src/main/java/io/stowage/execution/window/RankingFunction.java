@@ -15,9 +15,10 @@ import java.util.function.IntToLongFunction;
 final class RankingFunction implements WindowFunction {
   private final WindowCall.Ranking.Kind kind;
   private final WindowCarry carry;
- private long denseRank;
+  private long denseRank;
 
- RankingFunction(WindowCall.Ranking.Kind kind, WindowCarry carry) { this.carry = carry;
+  RankingFunction(WindowCall.Ranking.Kind kind, WindowCarry carry) {
+    this.carry = carry;
     this.kind = kind;
   }
 
@@ -52,13 +53,11 @@ final class RankingFunction implements WindowFunction {
   }
 
   /** The place from 1 that a row has in the partition, given as a position and as a number. */
-  private Vector placesOf(
-      int[] positions, IntToLongFunction numbers, CurrentWindowPage page) {
+  private Vector placesOf(int[] positions, IntToLongFunction numbers, CurrentWindowPage page) {
     int rows = page.rows();
     int[] starts = page.partitions().starts();
     if (starts[0] == -WindowGroupBoundaries.FAR || carry.continuesIn(page)) {
-      return LongVector.generate(
-          rows, i -> numbers.applyAsLong(i) - carry.startOf(page, i) + 1);
+      return LongVector.generate(rows, i -> numbers.applyAsLong(i) - carry.startOf(page, i) + 1);
     }
     int[] codes = page.arena().ints(rows);
     for (int i = 0; i < rows; i++) {
@@ -101,6 +100,4 @@ final class RankingFunction implements WindowFunction {
                         - carry.startOf(page, i))
                 / (double) carry.partitionRows(page, i));
   }
-
-  
 }

@@ -1,14 +1,14 @@
 package io.stowage.execution.window;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.aggregate.AggregateAccumulator;
 import io.stowage.execution.aggregate.AggregateArgumentReader;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Computes an aggregate over a sliding frame: the rows from {@code low} up to {@code high}, both of
@@ -27,7 +27,8 @@ final class SlidingFrameAggregator {
   private static final int BLOCK_BITS = 10;
   private static final int BLOCK = 1 << BLOCK_BITS;
 
-  // The accumulator's groups: results, the front's rows, other tasks' rows, two totals, and then a group per block.
+  // The accumulator's groups: results, the front's rows, other tasks' rows, two totals, and then a
+  // group per block.
   private static final int RESULTS = 0;
   private static final int FRONT = RESULTS + BLOCK;
   private static final int EARLIER_TASKS = FRONT + BLOCK;
@@ -80,7 +81,9 @@ final class SlidingFrameAggregator {
   SlidingFrameAggregator(
       WindowCall.FramedAggregate call,
       WindowRowBuffer pages,
-      List<Column> columns, WindowCarry carry, Runnable onGrowth) {
+      List<Column> columns,
+      WindowCarry carry,
+      Runnable onGrowth) {
     this.onGrowth = onGrowth;
     AggregateArgumentReader argument = new AggregateArgumentReader(call.aggregate(), columns);
     this.states = AggregateAccumulator.of(call.aggregate());
@@ -91,8 +94,12 @@ final class SlidingFrameAggregator {
 
     states.grow(BLOCKS);
     Column output = call.output();
-    this.openStart = !rowsLeave && takeOver(carry.before().states().get(output), EARLIER_TASKS) ? 0 : -1;
-    this.openEnd = call.frame().end().isEmpty() && takeOver(carry.after().states().get(output), LATER_TASKS) ? carry.rows() : -1;
+    this.openStart =
+        !rowsLeave && takeOver(carry.before().states().get(output), EARLIER_TASKS) ? 0 : -1;
+    this.openEnd =
+        call.frame().end().isEmpty() && takeOver(carry.after().states().get(output), LATER_TASKS)
+            ? carry.rows()
+            : -1;
   }
 
   private boolean takeOver(@Nullable Vector others, int group) {

@@ -22,13 +22,15 @@ final class WindowAggregateFunction implements WindowFunction {
 
   private final boolean isText;
   private final FramesWithinPage withinPage;
- private final WindowCarry carry;
+  private final WindowCarry carry;
 
   WindowAggregateFunction(
       WindowFrameBounds frames,
       SlidingFrameAggregator state,
       WindowCall.FramedAggregate call,
-      List<Column> columns, WindowCarry carry) { this.carry = carry;
+      List<Column> columns,
+      WindowCarry carry) {
+    this.carry = carry;
     this.concatenates = call.aggregate().function() == AggregateFunction.STRING_AGG;
     this.withinPage = new FramesWithinPage(call, frames, columns);
     this.frames = frames;
@@ -40,7 +42,9 @@ final class WindowAggregateFunction implements WindowFunction {
   public Values evaluate(CurrentWindowPage page) {
     frames.advance(page);
     return (first, end) ->
-        end - first == page.rows() && !isText && !carry.hasEdgeIn(page) ? ofWholePage(page) : between(first, end);
+        end - first == page.rows() && !isText && !carry.hasEdgeIn(page)
+            ? ofWholePage(page)
+            : between(first, end);
   }
 
   /** Leaves only the frames that reach into other pages to the accumulator, where it can. */

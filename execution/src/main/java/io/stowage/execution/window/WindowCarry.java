@@ -1,7 +1,7 @@
 package io.stowage.execution.window;
 
-import io.stowage.model.expr.Column;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.Column;
 import java.util.Map;
 
 /**

@@ -96,7 +96,8 @@ public final class WindowOperator extends SingleInputOperator {
             texts.stream().flatMap(ColumnOrLiteral::columns).distinct().toList());
     this.partitions = new WindowGroupBoundaries(pages, WindowRowBuffer.BoundaryFlag.PARTITION);
     this.peers = new WindowGroupBoundaries(pages, WindowRowBuffer.BoundaryFlag.PEERS);
-    this.functions = plan.calls().stream().map(call -> function(call, plan.order(), carry)).toList();
+    this.functions =
+        plan.calls().stream().map(call -> function(call, plan.order(), carry)).toList();
   }
 
   public static boolean onlyNumbersRows(Window plan) {
@@ -243,7 +244,10 @@ public final class WindowOperator extends SingleInputOperator {
       case WindowCall.FramedAggregate framed ->
           new WindowAggregateFunction(
               new WindowFrameBounds(framed.frame(), order, pages, inputs),
-              new SlidingFrameAggregator(framed, pages, inputs, carry, this::reserveStates), framed, inputs, carry);
+              new SlidingFrameAggregator(framed, pages, inputs, carry, this::reserveStates),
+              framed,
+              inputs,
+              carry);
     };
   }
 }

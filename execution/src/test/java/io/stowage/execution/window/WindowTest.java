@@ -2,9 +2,6 @@ package io.stowage.execution.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Iterator;
-import java.util.Collections;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
@@ -25,6 +22,7 @@ import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowCall.Ranking.Kind;
 import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
 import io.stowage.model.stage.TaskInput;
@@ -36,7 +34,9 @@ import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -130,23 +130,39 @@ class WindowTest {
     List<Column> keys = input.columns().subList(0, 1);
     List<SortKey> order = List.of(SortKey.ascending(input.columns().get(1)));
     RandomWindowCalls draw = new RandomWindowCalls(random, input.columns(), order);
-    List<WindowCall> calls = IntStream.iterate(10, id -> id + 1).mapToObj(draw::next)
-        .filter(call -> SpreadWindow.canRunInRanges(new Window(keys, order, List.of(call), Optional.empty())))
-        .limit(4).toList();
+    List<WindowCall> calls =
+        IntStream.iterate(10, id -> id + 1)
+            .mapToObj(draw::next)
+            .filter(
+                call ->
+                    SpreadWindow.canRunInRanges(
+                        new Window(keys, order, List.of(call), Optional.empty())))
+            .limit(4)
+            .toList();
     Window window = new Window(keys, order, calls, Optional.empty());
     List<TestRowSet> ranges = inRanges(random, input);
     SpreadWindow summarizing = new SpreadWindow(window, SpreadWindow.Step.SUMMARY);
     List<Batch> summaries = new ArrayList<>();
     for (int range = 0; range < ranges.size(); range++) {
-      new RangeSummaryOperator(summarizing, range, ranges.get(range).operator(random)).forEachLent(batch -> summaries.add(batch.compact()));
+      new RangeSummaryOperator(summarizing, range, ranges.get(range).operator(random))
+          .forEachLent(batch -> summaries.add(batch.compact()));
     }
     Collections.shuffle(summaries, random);
 
     try (TestTaskContext scratch = TestTaskContext.any(random)) {
-      Iterator<List<Value>> expected = TestRowSet.drain(new WindowOperator(scratch.context(), window, input.operator(random))).rows().iterator();
+      Iterator<List<Value>> expected =
+          TestRowSet.drain(new WindowOperator(scratch.context(), window, input.operator(random)))
+              .rows()
+              .iterator();
       for (int range = 0; range < ranges.size(); range++) {
         BatchOperator rows = ranges.get(range).operator(random);
-        BatchOperator computed = WindowAcrossRanges.of(scratch.context(), summarizing.in(SpreadWindow.Step.ACROSS_RANGES), range, BatchOperator.of(summarizing.columns(List.of()), summaries), () -> rows);
+        BatchOperator computed =
+            WindowAcrossRanges.of(
+                scratch.context(),
+                summarizing.in(SpreadWindow.Step.ACROSS_RANGES),
+                range,
+                BatchOperator.of(summarizing.columns(List.of()), summaries),
+                () -> rows);
         for (List<Value> row : TestRowSet.drain(random, computed).rows()) {
           assertThat(row).as("range %d of %s", range, window).isEqualTo(expected.next());
         }
@@ -160,8 +176,12 @@ class WindowTest {
     List<List<Value>> rows = sorted.rows();
     List<TestRowSet> ranges = new ArrayList<>();
     for (int from = 0, to; from < rows.size(); from = to) {
-      to = Math.min(rows.size(), from + 1 + random.nextInt(TestRowSet.pick(random, List.of(2, 40, 9000))));
-      while (to < rows.size() && rows.get(to).subList(0, 2).equals(rows.get(to - 1).subList(0, 2))) {
+      to =
+          Math.min(
+              rows.size(),
+              from + 1 + random.nextInt(TestRowSet.pick(random, List.of(2, 40, 9000))));
+      while (to < rows.size()
+          && rows.get(to).subList(0, 2).equals(rows.get(to - 1).subList(0, 2))) {
         to++;
       }
       ranges.add(sorted.with(rows.subList(from, to)));

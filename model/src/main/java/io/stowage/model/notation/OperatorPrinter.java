@@ -2,8 +2,6 @@ package io.stowage.model.notation;
 
 import static java.util.stream.Collectors.joining;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -18,6 +16,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -37,6 +36,7 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -107,15 +107,19 @@ final class OperatorPrinter {
       case HashAggregate(Aggregate aggregate) -> "HashAggregate" + aggregate(aggregate);
       case StreamAggregate stream -> streamAggregate(stream);
       case PartialAggregate(Aggregate aggregate) -> "PartialAggregate" + columns(aggregate.keys());
-      case Fold fold -> "Fold" + columns(fold.keys()) + following(fold.extremes(), calls::aggregate)
-          + fold.repeats().map(repeats -> " counting " + exprs.of(repeats)).orElse("");
+      case Fold fold ->
+          "Fold"
+              + columns(fold.keys())
+              + following(fold.extremes(), calls::aggregate)
+              + fold.repeats().map(repeats -> " counting " + exprs.of(repeats)).orElse("");
       case Window window -> window(window);
-      case SpreadWindow(Window window, SpreadWindow.Step step) -> switch (step) {
-        case TOTALS -> window(window) + " from totals";
-        case ACROSS_RANGES -> window(window) + " across ranges";
-        case RANGES -> "WindowRanges" + columns(window.keys()) + orderBy(window.order());
-        case SUMMARY -> "WindowSummary" + columns(window.keys()) + orderBy(window.order());
-      };
+      case SpreadWindow(Window window, SpreadWindow.Step step) ->
+          switch (step) {
+            case TOTALS -> window(window) + " from totals";
+            case ACROSS_RANGES -> window(window) + " across ranges";
+            case RANGES -> "WindowRanges" + columns(window.keys()) + orderBy(window.order());
+            case SUMMARY -> "WindowSummary" + columns(window.keys()) + orderBy(window.order());
+          };
       case TopNPerGroup top ->
           "TopNPerGroup" + columns(top.keys()) + orderBy(top.order()) + rankLimit(top.limit());
       case Limit limit -> limit(limit);

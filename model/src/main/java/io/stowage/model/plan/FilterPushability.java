@@ -23,7 +23,7 @@ public enum FilterPushability {
       case StreamAggregate stream -> ifAmong(stream.aggregate().keys(), column);
       case Window window -> ifAmong(window.keys(), column);
       case Fold fold -> fold.keys().contains(column) ? ROWS : CLOSED;
- case TopNPerGroup top -> ifAmong(top.keys(), column);
+      case TopNPerGroup top -> ifAmong(top.keys(), column);
       case TableScan _,
           MaterializedScan _,
           Values _,
@@ -31,7 +31,13 @@ public enum FilterPushability {
           RecursiveRows _,
           UnionAll _ ->
           CLOSED;
-      case SpreadWindow _, Limit _, TopN _, PartialLimit _, ResultSink _, TableWrite _, DeletionVectorWrite _ ->
+      case SpreadWindow _,
+          Limit _,
+          TopN _,
+          PartialLimit _,
+          ResultSink _,
+          TableWrite _,
+          DeletionVectorWrite _ ->
           CLOSED;
     };
   }

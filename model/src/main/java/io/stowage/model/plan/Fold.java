@@ -1,11 +1,11 @@
 package io.stowage.model.plan;
 
-import java.util.Optional;
-import java.util.Set;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.Column;
 import java.util.HashSet;
 import java.util.List;
-import io.stowage.model.expr.Column;
-import io.stowage.model.expr.AggregateCall;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Replaces some rows of a task that agree in their keys by one, so that a join above pairs it once.
@@ -20,7 +20,8 @@ import io.stowage.model.expr.AggregateCall;
  * @param repeats a BIGINT for how many further rows a row stands, NULL for none. It is absent if
  *     the aggregate ignores duplicates, and there are no extremes if it is present.
  */
-public record Fold(List<Column> keys, List<AggregateCall> extremes, Optional<Column> repeats) implements PhysicalOperator {
+public record Fold(List<Column> keys, List<AggregateCall> extremes, Optional<Column> repeats)
+    implements PhysicalOperator {
   public static final int FEWEST_REPEATS = Long.BYTES;
 
   public Fold {

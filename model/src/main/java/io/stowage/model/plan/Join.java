@@ -9,9 +9,12 @@ import java.util.Optional;
  * Matches pairs of rows that agree in all {@code keys} and for which {@code residual} is true.
  *
  * @param output those columns of the inputs that are returned
- * @param folds how its inputs may be folded. That is only a note for the planner, and a join that is rebuilt without it is only slower.
+ * @param folds how its inputs may be folded. That is only a note for the planner, and a join that
+ *     is rebuilt without it is only slower.
  */
-public record Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> output, List<Fold> folds) implements LogicalOperator {
+public record Join(
+    JoinKind kind, List<Key> keys, Expr residual, List<Column> output, List<Fold> folds)
+    implements LogicalOperator {
   public Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> output) {
     this(kind, keys, residual, output, List.of());
   }

@@ -164,8 +164,16 @@ public record JoinBounds(List<List<Bound>> branches) {
       } else if (conjunct.columns().noneMatch(isInner)) {
         ofOuter.add(conjunct);
       } else {
-        for (Expr test : PrefixBounds.of(conjunct)) { conjuncts.add(CorrelatedComparison.of(test, isInner).<Expr>map(c -> FunctionCall.predicate(c.function(), onlyIf(ofInner, c.inner()), onlyIf(ofOuter, c.outer()))).orElse(test)); }
-}
+        for (Expr test : PrefixBounds.of(conjunct)) {
+          conjuncts.add(
+              CorrelatedComparison.of(test, isInner)
+                  .<Expr>map(
+                      c ->
+                          FunctionCall.predicate(
+                              c.function(), onlyIf(ofInner, c.inner()), onlyIf(ofOuter, c.outer())))
+                  .orElse(test));
+        }
+      }
     }
     return conjuncts;
   }

@@ -1,13 +1,13 @@
 package io.stowage.model.plan;
 
-import io.stowage.model.type.Value;
-import io.stowage.model.type.DataType;
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.List;
-import io.stowage.model.expr.Expr;
 
 /**
  * The two comparisons that a test for a prefix implies. A text that starts with {@code 'ab'} is at
@@ -15,7 +15,8 @@ import io.stowage.model.expr.Expr;
  */
 final class PrefixBounds {
   private static final Literal LAST = Literal.text(Character.toString(Character.MAX_CODE_POINT));
-  private static final Literal LAST_BUT_ONE = Literal.text(Character.toString(Character.MAX_CODE_POINT - 1));
+  private static final Literal LAST_BUT_ONE =
+      Literal.text(Character.toString(Character.MAX_CODE_POINT - 1));
 
   private PrefixBounds() {}
 
@@ -24,10 +25,14 @@ final class PrefixBounds {
     if (test instanceof FunctionCall call && call.function() == ScalarFunction.STARTS_WITH) {
       return between(call.argument(0), call.argument(1));
     }
-    if (test instanceof FunctionCall call && call.function() == ScalarFunction.LIKE && !startsWithWildcard(call.argument(1))) {
+    if (test instanceof FunctionCall call
+        && call.function() == ScalarFunction.LIKE
+        && !startsWithWildcard(call.argument(1))) {
       Expr prefix = call.argument(1);
       for (Expr special : List.of(Literal.text("%"), Literal.text("_"), call.argument(2))) {
-        prefix = FunctionCall.of(ScalarFunction.SPLIT_PART, DataType.TEXT, prefix, special, Literal.bigint(1));
+        prefix =
+            FunctionCall.of(
+                ScalarFunction.SPLIT_PART, DataType.TEXT, prefix, special, Literal.bigint(1));
       }
       return between(call.argument(0), prefix);
     }
@@ -45,8 +50,12 @@ final class PrefixBounds {
   private static List<Expr> between(Expr text, Expr prefix) {
     Expr point = withoutLast(text);
     Expr low = withoutLast(prefix);
-    return List.of(FunctionCall.predicate(ScalarFunction.GREATER_OR_EQUAL, point, low),
-        FunctionCall.predicate(ScalarFunction.LESS, point, FunctionCall.of(ScalarFunction.CONCAT, DataType.TEXT, low, LAST)));
+    return List.of(
+        FunctionCall.predicate(ScalarFunction.GREATER_OR_EQUAL, point, low),
+        FunctionCall.predicate(
+            ScalarFunction.LESS,
+            point,
+            FunctionCall.of(ScalarFunction.CONCAT, DataType.TEXT, low, LAST)));
   }
 
   /** The upper bound would not hold for a text that has the last character itself. */

@@ -1,17 +1,17 @@
 package io.stowage.model.plan;
 
-import io.stowage.model.expr.WindowFrame;
-import io.stowage.model.expr.AggregateFunction;
-import java.util.List;
-import io.stowage.model.type.DataType;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
-import java.util.stream.Stream;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One step of a window whose partitions are shared by many tasks. Each task learns what it needs of
@@ -63,16 +63,23 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
 
   /** Whether a window needs nothing but aggregates of its whole partitions. */
   public static boolean needsOnlyTotals(Window window) {
-    return window.calls().stream().allMatch(call ->
-        call instanceof WindowCall.FramedAggregate(AggregateCall aggregate, WindowFrame frame)
-            && frame.start().isEmpty() && frame.end().isEmpty()
-            && aggregate.function() != AggregateFunction.STRING_AGG);
+    return window.calls().stream()
+        .allMatch(
+            call ->
+                call
+                        instanceof
+                        WindowCall.FramedAggregate(AggregateCall aggregate, WindowFrame frame)
+                    && frame.start().isEmpty()
+                    && frame.end().isEmpty()
+                    && aggregate.function() != AggregateFunction.STRING_AGG);
   }
 
   /** Whether a range's summary can hold all that the rows of other ranges need of it. */
   public static boolean canRunInRanges(Window window) {
-    return !window.order().isEmpty() && window.rankLimit().isEmpty()
-        && window.calls().stream().allMatch(call -> isCumulative(call) || reachOf(call) <= FARTHEST_NEIGHBOUR);
+    return !window.order().isEmpty()
+        && window.rankLimit().isEmpty()
+        && window.calls().stream()
+            .allMatch(call -> isCumulative(call) || reachOf(call) <= FARTHEST_NEIGHBOUR);
   }
 
   /** Whether a call needs only counts or states of the other ranges, and none of their rows. */
@@ -84,16 +91,23 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
           aggregate.function() != AggregateFunction.STRING_AGG
               && (frame.start().isEmpty() || frame.end().isEmpty())
               && frame.days().isEmpty()
-              && Stream.of(frame.start(), frame.end()).allMatch(edge -> edge.isEmpty() || edge.equals(WindowFrame.CURRENT_ROW));
+              && Stream.of(frame.start(), frame.end())
+                  .allMatch(edge -> edge.isEmpty() || edge.equals(WindowFrame.CURRENT_ROW));
     };
   }
 
-  /** How many rows at each end of a partition's part a call may read; infinite if that is unknown. */
+  /**
+   * How many rows at each end of a partition's part a call may read; infinite if that is unknown.
+   */
   private static double reachOf(WindowCall call) {
     return switch (call) {
-      case WindowCall.LeadOrLag shift when !shift.ignoresNulls() -> Math.abs((double) shift.offset());
-      case WindowCall.NthValue nth when !nth.ignoresNulls() -> Math.abs((double) nth.position()) + reachOf(nth.frame());
-      case WindowCall.FramedAggregate(_, WindowFrame frame) when frame.start().isPresent() && frame.end().isPresent() -> reachOf(frame);
+      case WindowCall.LeadOrLag shift when !shift.ignoresNulls() ->
+          Math.abs((double) shift.offset());
+      case WindowCall.NthValue nth when !nth.ignoresNulls() ->
+          Math.abs((double) nth.position()) + reachOf(nth.frame());
+      case WindowCall.FramedAggregate(_, WindowFrame frame)
+          when frame.start().isPresent() && frame.end().isPresent() ->
+          reachOf(frame);
       case WindowCall _ -> Double.POSITIVE_INFINITY;
     };
   }
@@ -101,9 +115,13 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
   /** Peers are never in different ranges, but other rows within a RANGE may be any number. */
   private static double reachOf(WindowFrame frame) {
     return Stream.concat(frame.start().stream(), frame.end().stream())
-        .mapToDouble(edge -> edge.value() instanceof Value.Whole(long rows)
-                && frame.days().isEmpty() && (rows == 0 || frame.unit() == WindowFrame.Unit.ROWS)
-            ? Math.abs((double) rows) : Double.POSITIVE_INFINITY)
+        .mapToDouble(
+            edge ->
+                edge.value() instanceof Value.Whole(long rows)
+                        && frame.days().isEmpty()
+                        && (rows == 0 || frame.unit() == WindowFrame.Unit.ROWS)
+                    ? Math.abs((double) rows)
+                    : Double.POSITIVE_INFINITY)
         .sum();
   }
 
@@ -128,7 +146,8 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
 
   /** The order by which rows are divided into ranges. */
   public List<SortKey> rangeOrder() {
-    return Stream.concat(window.keys().stream().map(SortKey::ascending), window.order().stream()).toList();
+    return Stream.concat(window.keys().stream().map(SortKey::ascending), window.order().stream())
+        .toList();
   }
 
   /**
@@ -136,7 +155,10 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
    * range that is computed again has the edges that its summary shows.
    */
   public List<SortKey> rowOrder() {
-    return Stream.concat(rangeOrder().stream(), neighbourCalls().stream().flatMap(WindowCall::inputs).map(SortKey::ascending)).toList();
+    return Stream.concat(
+            rangeOrder().stream(),
+            neighbourCalls().stream().flatMap(WindowCall::inputs).map(SortKey::ascending))
+        .toList();
   }
 
   /** The input's columns that a summary has. */
@@ -144,15 +166,31 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
     return rowOrder().stream().map(SortKey::column).distinct().toList();
   }
 
-  /** The aggregate whose states a summary has, with a call for each cumulative one of the window. */
+  /**
+   * The aggregate whose states a summary has, with a call for each cumulative one of the window.
+   */
   public Aggregate totals() {
-    List<AggregateCall> calls = window.calls().stream()
-        .flatMap(call -> isCumulative(call) && call instanceof WindowCall.FramedAggregate framed ? Stream.of(framed.aggregate()) : Stream.empty())
-        .toList();
-    List<Column> states = IntStream.range(0, calls.size())
-        .mapToObj(i -> new Column(IS_STATE.id() - 1 - i, calls.get(i).output().name() + "_state", calls.get(i).stateType()))
-        .toList();
-    return new Aggregate(window.keys().stream().distinct().toList(), calls, Optional.of(new Aggregate.PartialStates(IS_STATE, states)));
+    List<AggregateCall> calls =
+        window.calls().stream()
+            .flatMap(
+                call ->
+                    isCumulative(call) && call instanceof WindowCall.FramedAggregate framed
+                        ? Stream.of(framed.aggregate())
+                        : Stream.empty())
+            .toList();
+    List<Column> states =
+        IntStream.range(0, calls.size())
+            .mapToObj(
+                i ->
+                    new Column(
+                        IS_STATE.id() - 1 - i,
+                        calls.get(i).output().name() + "_state",
+                        calls.get(i).stateType()))
+            .toList();
+    return new Aggregate(
+        window.keys().stream().distinct().toList(),
+        calls,
+        Optional.of(new Aggregate.PartialStates(IS_STATE, states)));
   }
 
   /** The operator that makes its summary. */
@@ -165,7 +203,13 @@ public record SpreadWindow(Window window, Step step) implements PhysicalOperator
     return switch (step) {
       case TOTALS, ACROSS_RANGES -> window.columns(inputs);
       case RANGES -> inputs.getFirst();
-      case SUMMARY -> Stream.of(List.of(RANGE, POSITION, ROWS, PEERS), totals().states().orElseThrow().columns(), edgeColumns()).flatMap(List::stream).toList();
+      case SUMMARY ->
+          Stream.of(
+                  List.of(RANGE, POSITION, ROWS, PEERS),
+                  totals().states().orElseThrow().columns(),
+                  edgeColumns())
+              .flatMap(List::stream)
+              .toList();
     };
   }
 }

@@ -1,12 +1,10 @@
 package io.stowage.model.stage;
 
-import io.stowage.model.plan.Fold;
-import java.util.List;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -21,6 +19,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -30,6 +29,7 @@ import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -43,8 +43,9 @@ public final class NaiveShuffleMeteringPoints {
   public static boolean hasNaiveTwin(PhysicalOperator operator) {
     return switch (operator) {
       case HashJoin _, MergeJoin _, HashAggregate _, StreamAggregate _, Window _, Limit _ -> true;
-      case SpreadWindow spread -> spread.step() == SpreadWindow.Step.TOTALS || spread.step() == SpreadWindow.Step.RANGES;
- case ResultSink result -> !result.order().isEmpty();
+      case SpreadWindow spread ->
+          spread.step() == SpreadWindow.Step.TOTALS || spread.step() == SpreadWindow.Step.RANGES;
+      case ResultSink result -> !result.order().isEmpty();
       case DeletionVectorWrite _ -> true;
       case TableWrite sink ->
           sink.write().partitioning().isPresent() || sink.write().globallyOrdered();
@@ -59,7 +60,8 @@ public final class NaiveShuffleMeteringPoints {
           Unnest _,
           UnionAll _ ->
           false;
-      case PartialAggregate _, Fold _, TopNPerGroup _, TopN _, PartialLimit _, Sort _, Exchange _ -> false;
+      case PartialAggregate _, Fold _, TopNPerGroup _, TopN _, PartialLimit _, Sort _, Exchange _ ->
+          false;
     };
   }
 
@@ -88,7 +90,8 @@ public final class NaiveShuffleMeteringPoints {
    * moved the unreduced input.
    */
   public static boolean shrinks(PhysicalOperator operator) {
-    return operator instanceof Fold || operator instanceof PartialAggregate
+    return operator instanceof Fold
+        || operator instanceof PartialAggregate
         || operator instanceof TopNPerGroup
         || operator instanceof TopN
         || operator instanceof PartialLimit;

@@ -1,7 +1,5 @@
 package io.stowage.optimizer.advice;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -16,6 +14,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
@@ -35,6 +34,7 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -249,7 +249,8 @@ public final class SecondLayoutCandidateFinder {
       case Exchange _,
           HashAggregate _,
           StreamAggregate _,
-          Window _, SpreadWindow _,
+          Window _,
+          SpreadWindow _,
           Limit _,
           TopN _,
           PartialLimit _,

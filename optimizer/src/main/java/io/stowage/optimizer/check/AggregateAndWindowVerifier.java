@@ -1,7 +1,5 @@
 package io.stowage.optimizer.check;
 
-import io.stowage.model.property.Distribution;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -10,9 +8,11 @@ import io.stowage.model.expr.WindowCall;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -62,7 +62,8 @@ final class AggregateAndWindowVerifier {
   }
 
   /** A step of a window that many tasks share. Its summary is absent until its rows are there. */
-  static VerifiedOperatorProperties spread(SpreadWindow spread, List<VerifiedOperatorProperties> inputs) {
+  static VerifiedOperatorProperties spread(
+      SpreadWindow spread, List<VerifiedOperatorProperties> inputs) {
     Window window = spread.window();
     VerifiedOperatorProperties input = inputs.getFirst();
     input.requireOneCopy();
@@ -70,34 +71,47 @@ final class AggregateAndWindowVerifier {
     input.requireSortable(window.order());
     PlanRejection.require(window.rankLimit().isEmpty(), "it has a limit on ranks");
     PlanRejection.require(
-        inputs.size() == 1 || (inputs.size() == 2 && spread.readsSummary() && inputs.getLast().isReplicated()
-            && inputs.getLast().columns().equals(spread.summarizer().columns(List.of()))),
+        inputs.size() == 1
+            || (inputs.size() == 2
+                && spread.readsSummary()
+                && inputs.getLast().isReplicated()
+                && inputs.getLast().columns().equals(spread.summarizer().columns(List.of()))),
         "its second input is not its summary");
     if (spread.step() == SpreadWindow.Step.TOTALS) {
-      PlanRejection.require(window.calls().stream().allMatch(AggregateAndWindowVerifier::seesWholePartition), "it needs more than totals");
+      PlanRejection.require(
+          window.calls().stream().allMatch(AggregateAndWindowVerifier::seesWholePartition),
+          "it needs more than totals");
       return withCalls(window, input);
     }
-    PlanRejection.require(SpreadWindow.canRunInRanges(window), "a function may need any number of another range's rows");
+    PlanRejection.require(
+        SpreadWindow.canRunInRanges(window),
+        "a function may need any number of another range's rows");
     input.requireSortedBy(spread.rowOrder());
-    input.require(SinkOperatorVerifier.areRangesInOrder(spread.rangeOrder(), input)
+    input.require(
+        SinkOperatorVerifier.areRangesInOrder(spread.rangeOrder(), input)
             && input.keepsTogether(spread.rangeOrder().stream().map(SortKey::column).toList()),
         () -> "ranges of " + PlanPrinter.bare().order(spread.rangeOrder()));
     return switch (spread.step()) {
       case SUMMARY -> {
         VerifiedFacts facts = new VerifiedFacts(input.facts().variables());
-        yield new VerifiedOperatorProperties(spread.columns(List.of()), facts, Distribution.SCATTERED, List.of());
+        yield new VerifiedOperatorProperties(
+            spread.columns(List.of()), facts, Distribution.SCATTERED, List.of());
       }
       // An operator above that relied on the ranges could have them cut into other tasks.
-      case ACROSS_RANGES -> withCalls(window, input).delivering(Distribution.SCATTERED, input.order());
+      case ACROSS_RANGES ->
+          withCalls(window, input).delivering(Distribution.SCATTERED, input.order());
       case RANGES, TOTALS -> input;
     };
   }
 
   private static boolean seesWholePartition(WindowCall call) {
-    return call instanceof WindowCall.FramedAggregate framed && framed.frame().start().isEmpty() && framed.frame().end().isEmpty();
+    return call instanceof WindowCall.FramedAggregate framed
+        && framed.frame().start().isEmpty()
+        && framed.frame().end().isEmpty();
   }
 
-  private static VerifiedOperatorProperties withCalls(Window window, VerifiedOperatorProperties input) {
+  private static VerifiedOperatorProperties withCalls(
+      Window window, VerifiedOperatorProperties input) {
     List<Column> keys = window.keys();
     VerifiedFacts facts = input.facts().copy();
     for (WindowCall call : window.calls()) {

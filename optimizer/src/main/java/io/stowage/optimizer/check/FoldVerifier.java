@@ -1,36 +1,36 @@
 package io.stowage.optimizer.check;
 
-import com.google.common.collect.SetMultimap;
-import io.stowage.model.plan.Sort;
-import io.stowage.model.plan.UnionAll;
-import io.stowage.model.plan.PartialAggregate;
-import io.stowage.model.expr.Column;
-import io.stowage.model.expr.AggregateCall;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
-import io.stowage.model.limit.RowSizeAndCancellationGuard;
-import io.stowage.model.plan.Join;
-import io.stowage.model.expr.AggregateFunction;
-import io.stowage.model.plan.Expand;
-import io.stowage.model.plan.RecursiveRows;
-import io.stowage.model.plan.Aggregate;
-import io.stowage.model.plan.PhysicalPlan;
-import java.util.stream.Stream;
-import java.util.Set;
-import java.util.HashSet;
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.JobPlan;
-import io.stowage.model.plan.PhysicalJoin;
-import io.stowage.model.plan.HashAggregate;
-import io.stowage.model.plan.MaterializedScan;
-import io.stowage.model.plan.Project;
 import com.google.common.collect.Lists;
-import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.Exchange;
-import io.stowage.model.plan.StreamAggregate;
-import java.util.List;
-import io.stowage.model.plan.PhysicalOperator;
+import com.google.common.collect.SetMultimap;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.RecursiveRows;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.UnionAll;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Checks that nothing above a {@link Fold} can tell its rows from the ones that they replace. It
@@ -48,7 +48,11 @@ final class FoldVerifier {
    * @param seen the columns whose values matter in each row
    * @param aggregated the functions that are applied to a column's values
    */
-  private record Readers(boolean mayFold, boolean countsRows, Set<Column> seen, SetMultimap<Column, AggregateFunction> aggregated) {
+  private record Readers(
+      boolean mayFold,
+      boolean countsRows,
+      Set<Column> seen,
+      SetMultimap<Column, AggregateFunction> aggregated) {
     static final Readers EXACT = new Readers(false, true, Set.of(), ImmutableSetMultimap.of());
 
     Readers seeing(Stream<? extends Expr> values) {
@@ -83,14 +87,18 @@ final class FoldVerifier {
     if (plan.nodes().anyMatch(node -> node.operator() instanceof Fold)) {
       FoldVerifier verifier = new FoldVerifier(plan);
       verifier.check(plan.root(), Readers.EXACT);
-      plan.nodes().flatMap(node -> RecursiveRows.roundsOf(node.operator()).stream()).flatMap(RecursiveRows.Rounds::scans)
+      plan.nodes()
+          .flatMap(node -> RecursiveRows.roundsOf(node.operator()).stream())
+          .flatMap(RecursiveRows.Rounds::scans)
           .forEach(scan -> verifier.check(plan.materialized(scan.outputId()), Readers.EXACT));
     }
   }
 
   /** A folded row counts as the first of its group, which has the group's keys. */
   static VerifiedOperatorProperties derive(Fold fold, VerifiedOperatorProperties input) {
-    PlanRejection.require(input.blanked().isEmpty() && fold.fits(input.columns()), "it does not fold its input's columns");
+    PlanRejection.require(
+        input.blanked().isEmpty() && fold.fits(input.columns()),
+        "it does not fold its input's columns");
     return input.delivering(input.distribution(), input.orderWithin(fold.keys()));
   }
 
@@ -100,15 +108,24 @@ final class FoldVerifier {
       case MaterializedScan scan -> {
         PhysicalPlan source = plan.materialized().get(scan.outputId());
         if (source != null && visited.add(List.of(scan, readers))) {
-          check(source, readers.below(scan.columns(), Lists.transform(scan.positions(), source.columns()::get)));
+          check(
+              source,
+              readers.below(
+                  scan.columns(), Lists.transform(scan.positions(), source.columns()::get)));
         }
       }
       case PhysicalJoin joining -> {
         Join join = joining.join();
-        Stream<Expr> compared = Stream.concat(join.keys().stream().flatMap(key -> Stream.of(key.left(), key.right())), Stream.of(join.residual()));
+        Stream<Expr> compared =
+            Stream.concat(
+                join.keys().stream().flatMap(key -> Stream.of(key.left(), key.right())),
+                Stream.of(join.residual()));
         List<Expr> read = compared.toList();
         check(node.input(), readers.seeing(read.stream()));
-        Readers right = join.kind().isFilter() ? new Readers(true, false, Set.of(), ImmutableSetMultimap.of()) : readers;
+        Readers right =
+            join.kind().isFilter()
+                ? new Readers(true, false, Set.of(), ImmutableSetMultimap.of())
+                : readers;
         check(node.inputs().getLast(), right.seeing(read.stream()));
       }
       case UnionAll union -> {
@@ -116,12 +133,24 @@ final class FoldVerifier {
           check(node.inputs().get(i), readers.below(union.columns(), union.sources().get(i)));
         }
       }
-      case Expand expand -> check(node.input(), expand.variants().stream().reduce(readers, (all, variant) -> all.below(expand.varied(), variant), (_, last) -> last));
+      case Expand expand ->
+          check(
+              node.input(),
+              expand.variants().stream()
+                  .reduce(
+                      readers,
+                      (all, variant) -> all.below(expand.varied(), variant),
+                      (_, last) -> last));
       case Fold fold -> {
         requireUnnoticed(fold, readers);
         check(node.input(), readers);
       }
-      case Project project -> check(node.input(), readers.below(node.columns(), Lists.transform(project.assignments(), Project.Assignment::value)));
+      case Project project ->
+          check(
+              node.input(),
+              readers.below(
+                  node.columns(),
+                  Lists.transform(project.assignments(), Project.Assignment::value)));
       case Filter filter -> check(node.input(), readers.seeing(Stream.of(filter.condition())));
       case Exchange _, Sort _, PartialAggregate _ -> check(node.input(), readers);
       case HashAggregate hash -> check(node.input(), readersIn(hash.aggregate()));
@@ -137,18 +166,30 @@ final class FoldVerifier {
       call.filter().ifPresent(seen::add);
       call.argument().ifPresent(argument -> aggregated.put(argument, call.function()));
     }
-    return new Readers(true, !aggregate.calls().stream().allMatch(call -> call.function().ignoresDuplicates()), seen, aggregated);
+    return new Readers(
+        true,
+        !aggregate.calls().stream().allMatch(call -> call.function().ignoresDuplicates()),
+        seen,
+        aggregated);
   }
 
   private static void requireUnnoticed(Fold fold, Readers readers) {
-    boolean keepsCount = fold.repeats().isPresent()
-        ? fold.extremes().isEmpty() && readers.aggregated().containsEntry(fold.repeats().get(), AggregateFunction.SUM)
-        : !readers.countsRows();
-    boolean keepsValues = fold.extremes().stream().allMatch(call ->
-        call.function().ignoresDuplicates() && !readers.seen().contains(call.output())
-            && Set.of(call.function()).containsAll(readers.aggregated().get(call.output())));
+    boolean keepsCount =
+        fold.repeats().isPresent()
+            ? fold.extremes().isEmpty()
+                && readers.aggregated().containsEntry(fold.repeats().get(), AggregateFunction.SUM)
+            : !readers.countsRows();
+    boolean keepsValues =
+        fold.extremes().stream()
+            .allMatch(
+                call ->
+                    call.function().ignoresDuplicates()
+                        && !readers.seen().contains(call.output())
+                        && Set.of(call.function())
+                            .containsAll(readers.aggregated().get(call.output())));
     if (!readers.mayFold() || !keepsCount || !keepsValues) {
-      throw new PlanRejection("an operator above can tell its rows from those that they replace").at(fold);
+      throw new PlanRejection("an operator above can tell its rows from those that they replace")
+          .at(fold);
     }
   }
 }

@@ -1,8 +1,7 @@
 package io.stowage.optimizer.check;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialLimit;
@@ -10,6 +9,7 @@ import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
@@ -35,7 +35,7 @@ final class OperatorPositionVerifier {
         .values()
         .forEach(materialized -> check(materialized, Optional.empty(), false));
     check(plan.root(), Optional.empty(), false);
- FoldVerifier.check(plan);
+    FoldVerifier.check(plan);
   }
 
   /**
@@ -55,7 +55,9 @@ final class OperatorPositionVerifier {
     if (consumer.isPresent() && !keepsEnough(operator, consumer.get())) {
       throw new PlanRejection("it drops rows that the operator above needs").at(operator);
     }
-    boolean inBetween = operator instanceof Fold || operator instanceof Sort
+    boolean inBetween =
+        operator instanceof Fold
+            || operator instanceof Sort
             || operator instanceof TopN
             || operator instanceof TopNPerGroup
             || operator instanceof UnionAll;
@@ -63,7 +65,9 @@ final class OperatorPositionVerifier {
         inBetween || operator instanceof Exchange || NaiveShuffleMeteringPoints.shrinks(operator);
     if (operator instanceof SpreadWindow spread && spread.readsSummary()) {
       check(node.input(), Optional.of(operator), false);
-      node.inputs().stream().skip(1).forEach(summary -> check(summary, Optional.of(operator), true));
+      node.inputs().stream()
+          .skip(1)
+          .forEach(summary -> check(summary, Optional.of(operator), true));
       return;
     }
     for (PhysicalPlan input : node.inputs()) {

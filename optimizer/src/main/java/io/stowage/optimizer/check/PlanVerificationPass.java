@@ -1,13 +1,12 @@
 package io.stowage.optimizer.check;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -23,6 +22,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -138,8 +138,8 @@ final class PlanVerificationPass {
       case PartialAggregate partial -> AggregateAndWindowVerifier.partial(partial, only(inputs));
       case Window window -> AggregateAndWindowVerifier.window(window, only(inputs));
       case Fold fold -> FoldVerifier.derive(fold, only(inputs));
- case SpreadWindow spread -> AggregateAndWindowVerifier.spread(spread, inputs);
- case TopNPerGroup top -> SortAndLimitVerifier.topPerGroup(top, only(inputs), claim);
+      case SpreadWindow spread -> AggregateAndWindowVerifier.spread(spread, inputs);
+      case TopNPerGroup top -> SortAndLimitVerifier.topPerGroup(top, only(inputs), claim);
       case Limit limit -> SortAndLimitVerifier.limit(limit, only(inputs));
       case TopN top -> SortAndLimitVerifier.top(top, only(inputs));
       case PartialLimit _ -> SortAndLimitVerifier.firstRows(only(inputs));

@@ -17,8 +17,6 @@ final class ExpressionEstimator {
   private static final double GUESSED_DAYS = 3650;
 
   /** Most values lie within a few doublings of each other. */
-  
-
   private static final Map<String, Double> DAYS_IN =
       Map.of(
           "year",
@@ -62,7 +60,7 @@ final class ExpressionEstimator {
               ? ColumnEstimate.number(divisor.value()).map(Math::abs).orElse(Double.MAX_VALUE)
               : Double.MAX_VALUE;
       case ABS -> of(last, input).distinct();
-      
+
       case EXTRACT -> VALUES_OF_FIELD.getOrDefault(field, periods(field, last, input));
       case DATE_TRUNC -> periods(field, last, input);
       case CAST ->

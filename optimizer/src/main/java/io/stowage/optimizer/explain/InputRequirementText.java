@@ -1,7 +1,5 @@
 package io.stowage.optimizer.explain;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.notation.PlanPrinter;
@@ -9,6 +7,7 @@ import io.stowage.model.plan.DeletionVectorWrite;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -24,6 +23,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -68,9 +68,16 @@ record InputRequirementText(String distribution, Optional<String> order) {
               new InputRequirementText(
                   phrases.together("the window", window.keys()),
                   phrases.grouped("the window", window.keys(), window.order()));
-          case SpreadWindow spread -> spread.step() == SpreadWindow.Step.RANGES
-              ? new InputRequirementText("the window needs ranges of (%s)".formatted(printer.order(spread.rangeOrder())), phrases.sorted("the window", spread.rangeOrder()))
-              : spread.step() == SpreadWindow.Step.TOTALS ? new InputRequirementText("the window needs the totals of all tasks", Optional.empty()) : null;
+          case SpreadWindow spread ->
+              spread.step() == SpreadWindow.Step.RANGES
+                  ? new InputRequirementText(
+                      "the window needs ranges of (%s)"
+                          .formatted(printer.order(spread.rangeOrder())),
+                      phrases.sorted("the window", spread.rangeOrder()))
+                  : spread.step() == SpreadWindow.Step.TOTALS
+                      ? new InputRequirementText(
+                          "the window needs the totals of all tasks", Optional.empty())
+                      : null;
           case Limit limit ->
               new InputRequirementText(
                   phrases.together("the limit", List.of()),
@@ -91,7 +98,8 @@ record InputRequirementText(String distribution, Optional<String> order) {
               Expand _,
               Unnest _,
               UnionAll _,
-              PartialAggregate _, Fold _,
+              PartialAggregate _,
+              Fold _,
               TopNPerGroup _,
               TopN _,
               PartialLimit _,

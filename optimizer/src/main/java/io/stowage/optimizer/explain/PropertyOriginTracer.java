@@ -1,7 +1,5 @@
 package io.stowage.optimizer.explain;
 
-import io.stowage.model.plan.Fold;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.DeletionVectorWrite;
@@ -9,6 +7,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
@@ -24,6 +23,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -86,8 +86,10 @@ final class PropertyOriginTracer {
           Unnest _,
           HashAggregate _,
           StreamAggregate _,
-          PartialAggregate _, Fold _,
-          Window _, SpreadWindow _,
+          PartialAggregate _,
+          Fold _,
+          Window _,
+          SpreadWindow _,
           TopNPerGroup _,
           Limit _,
           TopN _,
@@ -119,8 +121,10 @@ final class PropertyOriginTracer {
           Unnest _,
           HashAggregate _,
           StreamAggregate _,
-          PartialAggregate _, Fold _,
-          Window _, SpreadWindow _,
+          PartialAggregate _,
+          Fold _,
+          Window _,
+          SpreadWindow _,
           TopNPerGroup _,
           Limit _,
           PartialLimit _,

@@ -1,25 +1,25 @@
 package io.stowage.optimizer.fold;
 
-import java.util.LinkedHashMap;
-import io.stowage.model.plan.LogicalPlan;
-import io.stowage.model.plan.Aggregate;
-import java.util.Set;
-import io.stowage.model.expr.ScalarFunction;
-import io.stowage.optimizer.memo.Memo;
-import io.stowage.model.expr.Column;
 import io.stowage.model.expr.AggregateCall;
-import io.stowage.model.type.DataType;
-import io.stowage.model.plan.Project;
-import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.FunctionCall;
-import java.util.Optional;
-import io.stowage.model.type.NumericType;
 import io.stowage.model.expr.AggregateFunction;
-import java.util.Map;
-import java.util.List;
-import java.util.HashMap;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
+import io.stowage.optimizer.memo.Memo;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 
 /**
  * Counts and sums rows that may each stand for further ones. A count of further rows is NULL where
@@ -37,8 +37,10 @@ record RepeatCounting(Memo memo) {
    */
   static boolean canCount(AggregateCall call) {
     DataType type = call.output().type();
-    return call.function().ignoresDuplicates() || call.function() == AggregateFunction.COUNT
-        || (call.function() == AggregateFunction.SUM && (type.isInteger() || type.equals(NumericType.PLAIN))
+    return call.function().ignoresDuplicates()
+        || call.function() == AggregateFunction.COUNT
+        || (call.function() == AggregateFunction.SUM
+            && (type.isInteger() || type.equals(NumericType.PLAIN))
             && call.argument().orElseThrow().type().width() >= Integer.BYTES);
   }
 
@@ -48,7 +50,11 @@ record RepeatCounting(Memo memo) {
 
   /** The further rows that a pair stands for. */
   static Expr ofPair(Column a, Column b) {
-    Expr both = call(ScalarFunction.ADD, call(ScalarFunction.MULTIPLY, a, b), call(ScalarFunction.ADD, a, b));
+    Expr both =
+        call(
+            ScalarFunction.ADD,
+            call(ScalarFunction.MULTIPLY, a, b),
+            call(ScalarFunction.ADD, a, b));
     return FunctionCall.of(ScalarFunction.COALESCE, DataType.BIGINT, both, a, b);
   }
 
@@ -56,26 +62,38 @@ record RepeatCounting(Memo memo) {
   LogicalPlan aggregate(Aggregate aggregate, LogicalPlan input, Column repeats) {
     Map<Expr, Column> terms = new LinkedHashMap<>(Map.of(repeats, repeats));
     List<AggregateCall> calls = new ArrayList<>();
-    List<Project.Assignment> results = new ArrayList<>(Project.keeping(aggregate.keys()).assignments());
+    List<Project.Assignment> results =
+        new ArrayList<>(Project.keeping(aggregate.keys()).assignments());
     for (AggregateCall call : aggregate.calls()) {
       if (call.function().ignoresDuplicates()) {
         calls.add(call);
         results.add(Project.Assignment.keep(call.output()));
         continue;
       }
-      Column term = terms.computeIfAbsent(termOf(call, repeats), value -> memo.newColumn("repeated", value.type()));
+      Column term =
+          terms.computeIfAbsent(
+              termOf(call, repeats), value -> memo.newColumn("repeated", value.type()));
       Column once = memo.newColumn(call.output().name(), term.type());
       Column again = memo.newColumn("repeated_" + call.output().name(), term.type());
       calls.add(new AggregateCall(once, call.function(), call.argument(), call.filter()));
       calls.add(new AggregateCall(again, AggregateFunction.SUM, Optional.of(term), call.filter()));
-      Expr total = FunctionCall.of(ScalarFunction.COALESCE, term.type(), call(ScalarFunction.ADD, once, again), once);
+      Expr total =
+          FunctionCall.of(
+              ScalarFunction.COALESCE, term.type(), call(ScalarFunction.ADD, once, again), once);
       results.add(new Project.Assignment(call.output(), cast(total, call.output().type())));
     }
     Aggregate counting = Aggregate.of(aggregate.keys(), calls);
     Map<Column, Expr> values = new HashMap<>();
     terms.forEach((value, column) -> values.put(column, value));
-    Project arguments = new Project(counting.inputs().stream().map(column -> new Project.Assignment(column, values.getOrDefault(column, column))).toList());
-    LogicalPlan rows = Set.copyOf(counting.inputs()).equals(Set.copyOf(input.columns())) ? input : LogicalPlan.of(arguments, input);
+    Project arguments =
+        new Project(
+            counting.inputs().stream()
+                .map(column -> new Project.Assignment(column, values.getOrDefault(column, column)))
+                .toList());
+    LogicalPlan rows =
+        Set.copyOf(counting.inputs()).equals(Set.copyOf(input.columns()))
+            ? input
+            : LogicalPlan.of(arguments, input);
     return LogicalPlan.of(new Project(results), LogicalPlan.of(counting, rows));
   }
 
@@ -86,8 +104,16 @@ record RepeatCounting(Memo memo) {
     }
     Column value = call.argument().get();
     return call.function() == AggregateFunction.COUNT
-        ? FunctionCall.of(ScalarFunction.CASE, DataType.BIGINT, FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, value), repeats, Literal.nullOf(DataType.BIGINT))
-        : call(ScalarFunction.MULTIPLY, cast(value, NumericType.PLAIN), cast(repeats, NumericType.PLAIN));
+        ? FunctionCall.of(
+            ScalarFunction.CASE,
+            DataType.BIGINT,
+            FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, value),
+            repeats,
+            Literal.nullOf(DataType.BIGINT))
+        : call(
+            ScalarFunction.MULTIPLY,
+            cast(value, NumericType.PLAIN),
+            cast(repeats, NumericType.PLAIN));
   }
 
   private static Expr cast(Expr value, DataType type) {

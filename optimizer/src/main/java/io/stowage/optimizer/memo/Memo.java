@@ -1,7 +1,5 @@
 package io.stowage.optimizer.memo;
 
-import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -14,10 +12,12 @@ import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Unnest;
 import io.stowage.model.plan.Values;
@@ -90,7 +90,8 @@ public final class Memo {
     materialized.put(id, output);
     if (output instanceof MaterializedSubplan.Planned planned) {
       fingerprint.add(
-          planned.plan().operator().getClass(), planned.plan().operator() instanceof SpreadWindow window ? window.step().ordinal() : -1,
+          planned.plan().operator().getClass(),
+          planned.plan().operator() instanceof SpreadWindow window ? window.step().name() : "",
           planned.plan().distribution() instanceof Distribution.Partitioned spread
               && spread.nullsTogether());
     }
@@ -104,7 +105,9 @@ public final class Memo {
 
   /** The physical plan of a materialized output, if it has one. */
   public Optional<PhysicalPlan> plannedOutput(int id) {
-    return materialized.get(id) instanceof MaterializedSubplan.Planned planned ? Optional.of(planned.plan()) : Optional.empty();
+    return materialized.get(id) instanceof MaterializedSubplan.Planned planned
+        ? Optional.of(planned.plan())
+        : Optional.empty();
   }
 
   /** The group of a plan whose joins stay as they are. */

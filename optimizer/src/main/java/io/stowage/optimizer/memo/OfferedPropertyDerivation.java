@@ -1,6 +1,5 @@
 package io.stowage.optimizer.memo;
 
-import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
@@ -8,6 +7,7 @@ import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.optimizer.cost.CostModel;
@@ -139,13 +139,14 @@ public final class OfferedPropertyDerivation {
   }
 
   static OfferedProperties window(Window window, MemoGroup input, CostModel costs) {
-    OfferedProperties whole = new OfferedProperties(
-        clusterings(input, window.keys(), input.estimate().bytes(), costs),
-        Stream.concat(input.offers().orders().stream(), Stream.of(List.<SortKey>of()))
-            .map(order -> orderFor(window, order, input))
-            .toList(),
-        input.offers().single() || window.keys().isEmpty(),
-        false);
+    OfferedProperties whole =
+        new OfferedProperties(
+            clusterings(input, window.keys(), input.estimate().bytes(), costs),
+            Stream.concat(input.offers().orders().stream(), Stream.of(List.<SortKey>of()))
+                .map(order -> orderFor(window, order, input))
+                .toList(),
+            input.offers().single() || window.keys().isEmpty(),
+            false);
     return SpreadWindow.needsOnlyTotals(window) ? whole.plus(input.offers()) : whole;
   }
 

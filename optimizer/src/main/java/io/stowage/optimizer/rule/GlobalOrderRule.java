@@ -63,8 +63,11 @@ final class GlobalOrderRule {
     return matcher.implies(order, ranges) || matcher.implies(ranges, order);
   }
 
-  private static RequiredDistribution closed(RequiredDistribution wanted, ImplementationRulePolicy policy) {
-    return wanted instanceof RequiredDistribution.Routed routed ? new RequiredDistribution.Routed(policy.closed(routed.scheme()), routed.keys(), true) : wanted;
+  private static RequiredDistribution closed(
+      RequiredDistribution wanted, ImplementationRulePolicy policy) {
+    return wanted instanceof RequiredDistribution.Routed routed
+        ? new RequiredDistribution.Routed(policy.closed(routed.scheme()), routed.keys(), true)
+        : wanted;
   }
 
   /** Ranges of an order whose bounds are still to be sampled, or one task if the rows are few. */

@@ -24,7 +24,8 @@ import java.util.Set;
  * @param declared the slices that the job's write declares
  * @param writes whether the job writes a table, which keeps the bounds that are sampled for it
  * @param leavesRowsUnread whether the naive plan moves further rows, which may pay for a broadcast
- * @param spreadsWindows whether many tasks share every window that they can, however small, for tests
+ * @param spreadsWindows whether many tasks share every window that they can, however small, for
+ *     tests
  */
 public record ImplementationRulePolicy(
     boolean reuse,
@@ -35,7 +36,8 @@ public record ImplementationRulePolicy(
     Set<String> unpruned,
     Optional<Scheme> declared,
     boolean writes,
-    boolean leavesRowsUnread, boolean spreadsWindows) {
+    boolean leavesRowsUnread,
+    boolean spreadsWindows) {
 
   /** The scheme itself, unless it is open and has had its bounds chosen. */
   Scheme closed(Scheme scheme) {

@@ -80,10 +80,7 @@ final class MergeJoinRule {
     keys.addAll(join.keys());
     return directions.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            new MergeJoin(
-                join.withKeys(List.copyOf(keys)),
-                directions));
+        : Optional.of(new MergeJoin(join.withKeys(List.copyOf(keys)), directions));
   }
 
   /** The inputs whose order the join can be made to keep. */
@@ -153,7 +150,6 @@ final class MergeJoinRule {
         join.keys().stream()
             .map(key -> new Join.Key(key.right(), key.left(), key.nullSafe()))
             .toList();
-    return new MergeJoin(
-        join.withKeys(keys), merge.directions());
+    return new MergeJoin(join.withKeys(keys), merge.directions());
   }
 }

@@ -1,7 +1,5 @@
 package io.stowage.optimizer.rule;
 
-import io.stowage.optimizer.property.OfferedPartitioning;
-import io.stowage.optimizer.memo.Memo;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
@@ -9,8 +7,10 @@ import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.memo.GroupCountEstimator;
+import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoGroup;
 import io.stowage.optimizer.memo.OfferedPropertyDerivation;
+import io.stowage.optimizer.property.OfferedPartitioning;
 import io.stowage.optimizer.property.RequiredDistribution;
 import io.stowage.optimizer.property.RequiredProperties;
 import io.stowage.optimizer.search.OperatorAlternative;
@@ -31,12 +31,14 @@ import java.util.stream.Stream;
  */
 final class WindowImplementationRule {
   private final CostModel costs;
- private final SpreadWindowRule spread;
+  private final SpreadWindowRule spread;
   private final SortAndExchangeEnforcers enforcers;
   private final ImplementationRulePolicy policy;
 
   WindowImplementationRule(
-      Memo memo, SortAndExchangeEnforcers enforcers, ImplementationRulePolicy policy) { this.costs = memo.costs(); this.spread = new SpreadWindowRule(memo, enforcers, policy);
+      Memo memo, SortAndExchangeEnforcers enforcers, ImplementationRulePolicy policy) {
+    this.costs = memo.costs();
+    this.spread = new SpreadWindowRule(memo, enforcers, policy);
     this.enforcers = enforcers;
     this.policy = policy;
   }
@@ -47,8 +49,13 @@ final class WindowImplementationRule {
       return shared;
     }
     if (goal.distribution() instanceof RequiredDistribution.Any) {
-      List<OfferedPartitioning> routings = OfferedPropertyDerivation.clusterings(input, window.keys(), input.estimate().bytes(), costs);
-      return Stream.concat(RequirementPushdown.withConcreteDistributions(goal, routings, policy).stream(), shared.stream()).toList();
+      List<OfferedPartitioning> routings =
+          OfferedPropertyDerivation.clusterings(
+              input, window.keys(), input.estimate().bytes(), costs);
+      return Stream.concat(
+              RequirementPushdown.withConcreteDistributions(goal, routings, policy).stream(),
+              shared.stream())
+          .toList();
     }
     List<PlanAlternative> alternatives = new ArrayList<>(shared);
     Set<List<SortKey>> orders = orders(goal, window, input);

@@ -265,15 +265,23 @@ public final class TopDownSearch {
   private int[] mostPromisingFirst(List<PlanAlternative> alternatives) {
     return IntStream.range(0, alternatives.size())
         .boxed()
-        .sorted(Comparator.comparing((Integer position) -> needsSort(alternatives.get(position))).thenComparingDouble(position -> lowerBound(alternatives.get(position))))
+        .sorted(
+            Comparator.comparing((Integer position) -> needsSort(alternatives.get(position)))
+                .thenComparingDouble(position -> lowerBound(alternatives.get(position))))
         .mapToInt(Integer::intValue)
         .toArray();
   }
 
-  /** Whether an input is asked for an order that it does not offer. No lower bound includes that sort. */
+  /**
+   * Whether an input is asked for an order that it does not offer. No lower bound includes that
+   * sort.
+   */
   private static boolean needsSort(PlanAlternative alternative) {
     return switch (alternative) {
-      case OptimizationGoal goal -> !goal.order().isEmpty() && goal.group().offers().orders().stream().noneMatch(offered -> goal.group().matcher().implies(offered, goal.order()));
+      case OptimizationGoal goal ->
+          !goal.order().isEmpty()
+              && goal.group().offers().orders().stream()
+                  .noneMatch(offered -> goal.group().matcher().implies(offered, goal.order()));
       case OperatorAlternative step -> step.inputs().stream().anyMatch(TopDownSearch::needsSort);
     };
   }

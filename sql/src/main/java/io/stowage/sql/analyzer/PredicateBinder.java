@@ -71,9 +71,12 @@ record PredicateBinder(ExpressionBinder expressions) {
       return anyOfList(
           new ExpressionSyntax.AnyOfList(any.token(), any.operator(), any.left(), list.elements()));
     }
-    if (!(any.left() instanceof ExpressionSyntax.Row) && any.array() instanceof ExpressionSyntax.ArrayOfQuery array) {
- return anyOfQuery(new ExpressionSyntax.AnyOfQuery(any.token(), any.operator(), any.left(), array.query())); }
-BoundExpression left = expressions.bind(any.left());
+    if (!(any.left() instanceof ExpressionSyntax.Row)
+        && any.array() instanceof ExpressionSyntax.ArrayOfQuery array) {
+      return anyOfQuery(
+          new ExpressionSyntax.AnyOfQuery(any.token(), any.operator(), any.left(), array.query()));
+    }
+    BoundExpression left = expressions.bind(any.left());
     if (any.array() instanceof ExpressionSyntax.ArrayOfList list) {
       return anyOf(
           any.operator(), left, ArrayTyping.listedFor(left, expressions.bind(list.elements())));

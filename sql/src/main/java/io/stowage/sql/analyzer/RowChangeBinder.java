@@ -1,6 +1,5 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.plan.Join;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Column;
@@ -9,6 +8,7 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
@@ -240,8 +240,10 @@ final class RowChangeBinder {
     }
 
     if (asksOnlyForAMatch()) {
- return new LogicalPlanBuilder(context.ids, targetScan).join(JoinKind.SEMI, source.plan(), conditions); }
- return change.has(Action.INSERT)
+      return new LogicalPlanBuilder(context.ids, targetScan)
+          .join(JoinKind.SEMI, source.plan(), conditions);
+    }
+    return change.has(Action.INSERT)
         ? new LogicalPlanBuilder(context.ids, source.plan())
             .join(JoinKind.LEFT, targetScan, conditions)
         : new LogicalPlanBuilder(context.ids, targetScan)
@@ -250,13 +252,20 @@ final class RowChangeBinder {
   }
 
   /**
-   * Whether this is a DELETE that needs no pairs. The tables of a longer USING list may be linked only through the target, and a condition that can fail has to keep its place.
+   * Whether this is a DELETE that needs no pairs. The tables of a longer USING list may be linked
+   * only through the target, and a condition that can fail has to keep its place.
    */
   private boolean asksOnlyForAMatch() {
     Set<Column> paired = new HashSet<>(oldRow);
     paired.addAll(source.plan().columns());
-    return change.verb() == Verb.DELETE && change.source().isPresent() && !(source.plan().operator() instanceof Join)
-        && conditions.stream().allMatch(test -> test.columns().allMatch(paired::contains) && RuntimeErrorRisk.of(test) != RuntimeErrorRisk.ERROR);
+    return change.verb() == Verb.DELETE
+        && change.source().isPresent()
+        && !(source.plan().operator() instanceof Join)
+        && conditions.stream()
+            .allMatch(
+                test ->
+                    test.columns().allMatch(paired::contains)
+                        && RuntimeErrorRisk.of(test) != RuntimeErrorRisk.ERROR);
   }
 
   /**

@@ -50,7 +50,7 @@ public final class GroupByPlanner {
   private Expr setNumber = LiteralTyping.integer(0);
   private final List<AggregateCall> plain = new ArrayList<>();
   private final List<AggregateCall> distinct = new ArrayList<>();
- private final PivotPlanner pivot;
+  private final PivotPlanner pivot;
 
   public GroupByPlanner(LogicalPlanBuilder input, List<Expr> keys) {
     this(input, keys, List.of(allOf(keys.size())));
@@ -60,7 +60,8 @@ public final class GroupByPlanner {
   public GroupByPlanner(LogicalPlanBuilder input, List<Expr> keys, List<BitSet> sets) {
     this.input = input;
     this.keys = keys.stream().map(input::column).toList();
-    this.sets = sets; this.pivot = new PivotPlanner(input);
+    this.sets = sets;
+    this.pivot = new PivotPlanner(input);
     for (int i = 0; i < keys.size(); i++) {
       outputKeys.add(outputKey(i));
     }
@@ -110,7 +111,9 @@ public final class GroupByPlanner {
         plain.add(
             new AggregateCall(
                 output, function, counted.map(input::column), filter.map(input::column)));
- if (sets.size() == 1) { pivot.consider(plain.getLast(), argument, filter); }
+        if (sets.size() == 1) {
+          pivot.consider(plain.getLast(), argument, filter);
+        }
       }
       return output;
     };

@@ -51,8 +51,13 @@ public final class LogicalPlanBuilder {
     return ids;
   }
 
-  /** Whether a column is one of the rows' own, and neither an enclosing query's nor a subquery's placeholder. */
-  boolean has(Column column) { return columns.contains(column); }
+  /**
+   * Whether a column is one of the rows' own, and neither an enclosing query's nor a subquery's
+   * placeholder.
+   */
+  boolean has(Column column) {
+    return columns.contains(column);
+  }
 
   public Column column(Expr expr) {
     return column(

@@ -1,28 +1,28 @@
 package io.stowage.sql.planbuilder;
 
-import java.util.Optional;
-import io.stowage.model.type.DataType;
-import java.util.stream.Collectors;
-import io.stowage.model.expr.Column;
-import java.util.LinkedHashMap;
-import io.stowage.model.expr.Literal;
-import java.util.Set;
-import java.math.BigDecimal;
-import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.columns.function.RuntimeErrorRisk;
-import java.util.List;
-import java.util.ArrayList;
-import io.stowage.model.type.Value;
-import java.util.HashMap;
 import io.stowage.model.expr.AggregateCall;
-import java.util.Comparator;
-import java.util.Map;
-import io.stowage.model.expr.FunctionCall;
-import io.stowage.model.plan.Aggregate;
-import io.stowage.model.expr.ScalarFunction;
-import java.util.stream.Stream;
 import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Plans many aggregates such as {@code sum(CASE WHEN day = 7 THEN x END)} or {@code count(*) FILTER
@@ -36,7 +36,10 @@ final class PivotPlanner {
   private final LogicalPlanBuilder input;
   private final Map<Expr, List<Cell>> cellsBySubject = new LinkedHashMap<>();
 
-  /** A call that aggregates a value where the subject equals a constant, and elsewhere {@code otherwise}, which has the type of its result. */
+  /**
+   * A call that aggregates a value where the subject equals a constant, and elsewhere {@code
+   * otherwise}, which has the type of its result.
+   */
   private record Cell(AggregateCall call, Optional<Expr> value, Expr constant, Literal otherwise) {
     Expr test(Expr subject) {
       return FunctionCall.predicate(ScalarFunction.EQUAL, subject, constant);
@@ -51,57 +54,103 @@ final class PivotPlanner {
   void consider(AggregateCall call, Optional<Expr> argument, Optional<Expr> filter) {
     if (filter.isPresent()) {
       consider(call, filter.get(), argument, Literal.nullOf(call.output().type()));
-    } else if (argument.orElse(null) instanceof FunctionCall choice && choice.function() == ScalarFunction.CASE && choice.arguments().size() == 3) {
-      forOtherGroups(call, choice.argument(2)).ifPresent(otherwise -> consider(call, choice.argument(0), Optional.of(choice.argument(1)), otherwise));
+    } else if (argument.orElse(null) instanceof FunctionCall choice
+        && choice.function() == ScalarFunction.CASE
+        && choice.arguments().size() == 3) {
+      forOtherGroups(call, choice.argument(2))
+          .ifPresent(
+              otherwise ->
+                  consider(call, choice.argument(0), Optional.of(choice.argument(1)), otherwise));
     }
   }
 
   private void consider(AggregateCall call, Expr test, Optional<Expr> value, Literal otherwise) {
     // The value will be computed for rows that fail the test.
-    if (test instanceof FunctionCall equality && equality.function() == ScalarFunction.EQUAL && equality.argument(1).columns().findAny().isEmpty()
+    if (test instanceof FunctionCall equality
+        && equality.function() == ScalarFunction.EQUAL
+        && equality.argument(1).columns().findAny().isEmpty()
         && equality.columns().allMatch(input::has)
-        && value.stream().allMatch(one -> one.columns().allMatch(input::has) && !RuntimeErrorRisk.of(one).matters())) {
-      cellsBySubject.computeIfAbsent(equality.argument(0), _ -> new ArrayList<>()).add(new Cell(call, value, equality.argument(1), otherwise));
+        && value.stream()
+            .allMatch(
+                one -> one.columns().allMatch(input::has) && !RuntimeErrorRisk.of(one).matters())) {
+      cellsBySubject
+          .computeIfAbsent(equality.argument(0), _ -> new ArrayList<>())
+          .add(new Cell(call, value, equality.argument(1), otherwise));
     }
   }
 
-  /** What stands for a whole group of rows that take the ELSE, if it does not matter how many they are. */
+  /**
+   * What stands for a whole group of rows that take the ELSE, if it does not matter how many they
+   * are.
+   */
   private static Optional<Literal> forOtherGroups(AggregateCall call, Expr otherwise) {
     DataType type = call.output().type();
     if (!(otherwise instanceof Literal(Value value, _))) {
       return Optional.empty();
     }
-    if (value.equals(Value.NULL) || call.function() == AggregateFunction.MIN || call.function() == AggregateFunction.MAX) {
+    if (value.equals(Value.NULL)
+        || call.function() == AggregateFunction.MIN
+        || call.function() == AggregateFunction.MAX) {
       return Optional.of(new Literal(value, type));
     }
-    Value sum = value instanceof Value.Whole(long whole) && !type.isInteger() ? new Value.Exact(BigDecimal.valueOf(whole)) : value;
-    boolean isZero = sum.equals(new Value.Whole(0)) || (sum instanceof Value.Exact(BigDecimal exact) && exact.signum() == 0);
-    return isZero && call.function() == AggregateFunction.SUM ? Optional.of(new Literal(sum, type)) : Optional.empty();
+    Value sum =
+        value instanceof Value.Whole(long whole) && !type.isInteger()
+            ? new Value.Exact(BigDecimal.valueOf(whole))
+            : value;
+    boolean isZero =
+        sum.equals(new Value.Whole(0))
+            || (sum instanceof Value.Exact(BigDecimal exact) && exact.signum() == 0);
+    return isZero && call.function() == AggregateFunction.SUM
+        ? Optional.of(new Literal(sum, type))
+        : Optional.empty();
   }
 
   /** Adds an aggregation with these calls, in two levels if enough of them test one subject. */
   LogicalPlanBuilder aggregate(List<Column> keys, List<AggregateCall> calls) {
     return cellsBySubject.entrySet().stream()
         .max(Comparator.comparingInt(entry -> entry.getValue().size()))
-        .filter(most -> most.getValue().size() >= FEWEST_CELLS && calls.stream().allMatch(TwoLevelAggregateSplitter::combinesExactly))
+        .filter(
+            most ->
+                most.getValue().size() >= FEWEST_CELLS
+                    && calls.stream().allMatch(TwoLevelAggregateSplitter::combinesExactly))
         .map(most -> inTwoLevels(keys, calls, most.getKey(), most.getValue()))
         .orElseGet(() -> input.add(Aggregate.of(keys, calls)));
   }
 
-  private LogicalPlanBuilder inTwoLevels(List<Column> keys, List<AggregateCall> calls, Expr subject, List<Cell> cells) {
+  private LogicalPlanBuilder inTwoLevels(
+      List<Column> keys, List<AggregateCall> calls, Expr subject, List<Cell> cells) {
     TwoLevelAggregateSplitter levels = new TwoLevelAggregateSplitter(input.ids());
     Set<AggregateCall> ofCells = cells.stream().map(Cell::call).collect(Collectors.toSet());
     calls.stream().filter(call -> !ofCells.contains(call)).forEach(levels::split);
-    Expr isAskedFor = ConditionalFunctionResolver.or(cells.stream().map(cell -> cell.test(subject)).distinct().toList());
+    Expr isAskedFor =
+        ConditionalFunctionResolver.or(
+            cells.stream().map(cell -> cell.test(subject)).distinct().toList());
     Column group = input.column(ConditionalFunctionResolver.when(isAskedFor, subject), "pivot");
     Map<List<?>, Column> shared = new HashMap<>();
-    List<Column> parts = cells.stream()
-        .map(cell -> shared.computeIfAbsent(List.of(cell.call().function(), cell.call().output().type(), cell.value()), _ -> levels.part(cell.call(), cell.value().map(input::column), Optional.empty())))
-        .toList();
-    input.add(Aggregate.of(Stream.concat(keys.stream(), Stream.of(group)).distinct().toList(), levels.first));
+    List<Column> parts =
+        cells.stream()
+            .map(
+                cell ->
+                    shared.computeIfAbsent(
+                        List.of(cell.call().function(), cell.call().output().type(), cell.value()),
+                        _ ->
+                            levels.part(
+                                cell.call(), cell.value().map(input::column), Optional.empty())))
+            .toList();
+    input.add(
+        Aggregate.of(
+            Stream.concat(keys.stream(), Stream.of(group)).distinct().toList(), levels.first));
     for (int i = 0; i < cells.size(); i++) {
       Cell cell = cells.get(i);
-      levels.combine(cell.call(), input.column(FunctionCall.of(ScalarFunction.CASE, parts.get(i).type(), cell.test(group), parts.get(i), cell.otherwise())));
+      levels.combine(
+          cell.call(),
+          input.column(
+              FunctionCall.of(
+                  ScalarFunction.CASE,
+                  parts.get(i).type(),
+                  cell.test(group),
+                  parts.get(i),
+                  cell.otherwise())));
     }
     return input.add(Aggregate.of(keys, levels.second)).extend(levels.finalProjections);
   }

@@ -45,7 +45,8 @@ final class TwoLevelAggregateSplitter {
 
   /** The first level reads these columns in place of the call's own. */
   void split(AggregateCall call, Optional<Column> argument, Optional<Column> filter) {
-    combine(call, part(call, argument, filter)); }
+    combine(call, part(call, argument, filter));
+  }
 
   /** Adds a call's first level, and returns its result. */
   Column part(AggregateCall call, Optional<Column> argument, Optional<Column> filter) {

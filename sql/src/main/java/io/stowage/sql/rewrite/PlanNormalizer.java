@@ -1,6 +1,5 @@
 package io.stowage.sql.rewrite;
 
-import io.stowage.sql.rewrite.join.CompareWithExtreme;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -19,6 +18,7 @@ import io.stowage.sql.rewrite.filter.PropagateEmptyInputs;
 import io.stowage.sql.rewrite.filter.PushDownFilters;
 import io.stowage.sql.rewrite.filter.SimplifyExpressions;
 import io.stowage.sql.rewrite.filter.SimplifyOuterJoins;
+import io.stowage.sql.rewrite.join.CompareWithExtreme;
 import io.stowage.sql.rewrite.join.ExtractJoinKeys;
 import io.stowage.sql.rewrite.join.LinkCrossJoinsByOr;
 import io.stowage.sql.rewrite.join.MoveProjectsOutOfJoinTrees;
@@ -67,7 +67,8 @@ public final class PlanNormalizer {
         PushDownFilters::apply,
         everywhere(PropagateEmptyInputs::apply),
         DropUnusedColumns::apply,
-        everywhere(PushDownSemiJoins::apply), everywhere(new CompareWithExtreme(fresh)::apply),
+        everywhere(PushDownSemiJoins::apply),
+        everywhere(new CompareWithExtreme(fresh)::apply),
         everywhere(node -> MergeProjects.apply(MoveProjectsOutOfJoinTrees.apply(node))),
         everywhere(DropDuplicateKeys::apply),
         everywhere(new GroupByTimeDifference(fresh)::apply),

@@ -51,7 +51,10 @@ final class RandomQueryBuilder {
     }
     int own = random.percent(50) ? operators - 2 : random.between(1, operators - 2);
     List<GeneratedRelation> inputs = random.shuffled(List.of(draw(own), draw(operators - 1 - own)));
-    GeneratedRelation both = unlessTooLarge(new BinaryOperatorGenerator(random, scalars).any(inputs.getFirst(), inputs.getLast()), inputs.getFirst());
+    GeneratedRelation both =
+        unlessTooLarge(
+            new BinaryOperatorGenerator(random, scalars).any(inputs.getFirst(), inputs.getLast()),
+            inputs.getFirst());
     return random.percent(15) ? new UnaryOperatorGenerator(random, scalars).foldable(both) : both;
   }
 

@@ -87,15 +87,25 @@ record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sca
     SequencedMap<GeneratedColumn, String> calls = new LinkedHashMap<>();
     boolean counts = random.percent(50);
     for (GeneratedColumn argument : random.some(input.columnsOf(TypeFamily.WHOLE), 2)) {
-      String function = counts ? random.oneOf("count(%s)", "CAST(sum(%s %% 1000) AS BIGINT)", "max(%s)") : random.oneOf("min(%s)", "max(%s)", "max(%s)", "count(DISTINCT %s)");
+      String function =
+          counts
+              ? random.oneOf("count(%s)", "CAST(sum(%s %% 1000) AS BIGINT)", "max(%s)")
+              : random.oneOf("min(%s)", "max(%s)", "max(%s)", "count(DISTINCT %s)");
       calls.put(scalars.fresh(TypeFamily.WHOLE), function.formatted(argument));
     }
     if (counts || calls.isEmpty()) {
       calls.put(scalars.fresh(TypeFamily.WHOLE), "count(*)");
     }
-    String sql = keys.isEmpty() ? "SELECT %s FROM %s".formatted(definitions(calls), input.from())
-        : "SELECT %1$s, %2$s FROM %3$s GROUP BY %1$s".formatted(list(keys), definitions(calls), input.from());
-    return new GeneratedRelation(sql, concat(keys, calls.keySet()), input.keyHints().routedBy(keys), Math.max(1, input.rows()));
+    String sql =
+        keys.isEmpty()
+            ? "SELECT %s FROM %s".formatted(definitions(calls), input.from())
+            : "SELECT %1$s, %2$s FROM %3$s GROUP BY %1$s"
+                .formatted(list(keys), definitions(calls), input.from());
+    return new GeneratedRelation(
+        sql,
+        concat(keys, calls.keySet()),
+        input.keyHints().routedBy(keys),
+        Math.max(1, input.rows()));
   }
 
   /** Two totals are written as two scalar subqueries, which the optimizer may merge again. */

@@ -46,8 +46,12 @@ record WindowOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
           new ScalarExpressionGenerator.TypedExpression(
               random.oneOf("rank()", "dense_rank()") + window(keys, order, ""), TypeFamily.WHOLE);
       case 2, 5 -> scalars.aggregate(argument, false, window(keys, List.of(), ""));
-      case 6 -> new ScalarExpressionGenerator.TypedExpression(
-          "CAST(floor(%s%s * 64) AS BIGINT)".formatted(random.oneOf("percent_rank()", "cume_dist()"), window(keys, order, "")), TypeFamily.WHOLE);
+      case 6 ->
+          new ScalarExpressionGenerator.TypedExpression(
+              "CAST(floor(%s%s * 64) AS BIGINT)"
+                  .formatted(
+                      random.oneOf("percent_rank()", "cume_dist()"), window(keys, order, "")),
+              TypeFamily.WHOLE);
       case 3 -> scalars.aggregate(argument, false, window(keys, order, ""));
       default -> {
         boolean offsets =
@@ -99,7 +103,10 @@ record WindowOperatorGenerator(SeededRandom random, ScalarExpressionGenerator sc
                     "UNBOUNDED PRECEDING AND CURRENT ROW",
                     "2 PRECEDING AND 1 FOLLOWING",
                     "3 PRECEDING AND 1 PRECEDING",
-                    "CURRENT ROW AND UNBOUNDED FOLLOWING", "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING", "UNBOUNDED PRECEDING AND 2 PRECEDING", "1 FOLLOWING AND UNBOUNDED FOLLOWING"));
+                    "CURRENT ROW AND UNBOUNDED FOLLOWING",
+                    "UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING",
+                    "UNBOUNDED PRECEDING AND 2 PRECEDING",
+                    "1 FOLLOWING AND UNBOUNDED FOLLOWING"));
     return switch (random.between(0, 6)) {
       case 0, 1, 2 ->
           new ScalarExpressionGenerator.TypedExpression("row_number()" + plain, TypeFamily.WHOLE);

@@ -20,7 +20,6 @@ public final class TransformationRules {
           new DeduplicateSemiJoinInput(),
           new ReduceBySemiJoin(),
           new SplitGroupingSets(),
-          
           new SetOperationAsJoin(),
           new SplitJoinOnOr(),
           new SpreadKeylessJoin());

@@ -1,19 +1,19 @@
 package io.stowage.sql.rewrite.join;
 
-import io.stowage.model.plan.Join;
-import io.stowage.sql.rewrite.draft.DraftPlan;
-import io.stowage.model.type.DataType;
-import io.stowage.model.expr.AggregateCall;
-import java.util.Optional;
-import io.stowage.model.expr.Column;
-import io.stowage.model.plan.Aggregate;
-import io.stowage.model.expr.CorrelatedComparison;
-import io.stowage.model.plan.Project;
-import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.columns.function.RuntimeErrorRisk;
+import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
-import java.util.List;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.CorrelatedComparison;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.Project;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.rewrite.draft.DraftPlan;
+import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
+import java.util.List;
+import java.util.Optional;
 
 /**
  * Reduces the right input of a SEMI or ANTI join that asks for a greater or smaller value to one
@@ -28,7 +28,9 @@ import io.stowage.model.plan.JoinSide;
  */
 public record CompareWithExtreme(FreshColumnIdAllocator ids) {
   public DraftPlan apply(DraftPlan node) {
-    if (!(node.operator() instanceof Join join) || !join.kind().isFilter() || join.keys().isEmpty()) {
+    if (!(node.operator() instanceof Join join)
+        || !join.kind().isFilter()
+        || join.keys().isEmpty()) {
       return node;
     }
     DraftPlan right = node.input(JoinSide.RIGHT);
@@ -37,17 +39,34 @@ public record CompareWithExtreme(FreshColumnIdAllocator ids) {
       return node;
     }
     return CorrelatedComparison.of(join.residual(), right.visible()::contains)
-        .filter(bound -> bound.isBound() && bound.readsBothRows() && !RuntimeErrorRisk.of(bound.inner()).matters())
-        .filter(bound -> !bound.inner().type().isByteString() || bound.inner().type().equals(DataType.TEXT))
+        .filter(
+            bound ->
+                bound.isBound()
+                    && bound.readsBothRows()
+                    && !RuntimeErrorRisk.of(bound.inner()).matters())
+        .filter(
+            bound ->
+                !bound.inner().type().isByteString() || bound.inner().type().equals(DataType.TEXT))
         .map(bound -> reduced(node, join, keys, bound))
         .orElse(node);
   }
 
-  private DraftPlan reduced(DraftPlan node, Join join, List<Column> keys, CorrelatedComparison bound) {
+  private DraftPlan reduced(
+      DraftPlan node, Join join, List<Column> keys, CorrelatedComparison bound) {
     Column value = ids.next("value", bound.inner().type());
     Column extreme = ids.next(bound.isLowerBound() ? "max" : "min", value.type());
-    AggregateCall call = new AggregateCall(extreme, bound.isLowerBound() ? AggregateFunction.MAX : AggregateFunction.MIN, Optional.of(value), Optional.empty());
-    DraftPlan values = node.input(JoinSide.RIGHT).extended(List.of(new Project.Assignment(value, bound.inner())));
-    return DraftPlan.join(join.kind(), join.keys(), bound.with(extreme), List.of(node.input(), DraftPlan.of(Aggregate.of(keys, List.of(call)), List.of(values))));
+    AggregateCall call =
+        new AggregateCall(
+            extreme,
+            bound.isLowerBound() ? AggregateFunction.MAX : AggregateFunction.MIN,
+            Optional.of(value),
+            Optional.empty());
+    DraftPlan values =
+        node.input(JoinSide.RIGHT).extended(List.of(new Project.Assignment(value, bound.inner())));
+    return DraftPlan.join(
+        join.kind(),
+        join.keys(),
+        bound.with(extreme),
+        List.of(node.input(), DraftPlan.of(Aggregate.of(keys, List.of(call)), List.of(values))));
   }
 }

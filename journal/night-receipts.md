@@ -1,5 +1,7 @@
 # Receipts for nights
 
+This describes the planner that [rewinding and replaying](night-mending.md) replaced.
+
 ## The problem
 Testers showed 22 ways in which a mended night lost rows, doubled them, or kept old results with the exit code 0. [The first design](night-reruns.md) inferred what a job had read and written from its text, and what others had done
 from the times in the tables' history. But a text names several tables under a search path, the history has gaps and hides tables, and any answer is out of date by the time that the job commits.

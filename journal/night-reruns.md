@@ -1,5 +1,7 @@
 # Running a night again
 
+This describes the planner that [rewinding and replaying](night-mending.md) replaced.
+
 ## The problem
 After prices were doubled, `run --night` said `done` and left the old totals. After a late file had come, it repeated the stored error. A restart lost every plan.
 

@@ -1,5 +1,7 @@
 # Nights in their turns
 
+This describes the planner that [rewinding and replaying](night-mending.md) replaced.
+
 ## The problem
 [Receipts](night-receipts.md) showed what had changed since a job ran, but not whether a change belonged before the job or after it. So a mended date [read the rows of later dates](bugs/night-mended-backfill-reads-later-dates.md).
 About 20 earlier bugs had each added a kind of write to which the command objects. The rules for shared inputs now go the other way: a write by another night or a session is in the way unless something shows that it is not.

@@ -6,7 +6,7 @@
 
 **Cause.** The fingerprint is that of the whole table, whoever has changed it. A job that also reads its own target used to go on, but only because [none of its inputs was watched](night-iceberg-source-unwatched-beside-target.md).
 
-**Fix.** None; it is open, and no change was tried. To pass over the table once a later date has written it would also hide a correction, with the exit code 0. A safe fix has to show that each snapshot since the job is a later date's. Until then, `--ignore-changes` finishes the backfill.
+**Fix.** [The night's record](../night-mending.md) has the states before and after each date's write, so a chain of later dates' appends is told from a correction.
 
 **Test.** `scripts/bugs/night-iceberg-backfill-stale-by-its-own-later-dates.py`
 

@@ -1,4 +1,4 @@
-# Hundreds of late files with old times make a job stale (open)
+# Hundreds of late files with old times make a job stale
 
 **Found by.** The model that fixed [the likelier case](night-many-late-files-taken-for-lost.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** A receipt has only counts and sums of the names' hashes, and the search for many new files succeeds only among the newest.
 
-**Fix.** None. A wider search would meet false matches of the 32-bit sums, and so miss lost files. Knowing takes some bits for each file, and a receipt has about 4,000 characters. Keeping the names elsewhere in the catalog was not built.
+**Fix.** [The night's record](../night-mending.md) keeps a mark of each file, so a lost one is told from any number of new ones.
 
-**Test.** The script, as an expected failure.
+**Test.** The script of the same name.

@@ -1,4 +1,4 @@
-# Ordinary loads could not be mended (one is open)
+# Ordinary loads could not be mended
 
 **Found by.** A model that tested nights.
 
@@ -10,9 +10,9 @@
 | LIKE, load, swap | The LIKE counted as reading rows. | It may run again if its template has the columns that it had. |
 | DROP SUBPARTITION, INSERT | Nothing showed that the INSERT had kept to that subpartition. | Its receipt names its subpartitions, and it takes the DROP along if that covers them. |
 | REPLACE SUBPARTITION that reads its own table | Nothing showed that it leaves out its own earlier output. | [The coordinator checks its filters.](../nights-in-turn.md) |
-| INSERT into a stage, load, TRUNCATE the stage | A rerun would leave out rows that were in the stage before the first run. | None. It stays stale, with nothing changed. |
+| INSERT into a stage, load, TRUNCATE the stage | A rerun would leave out rows that were in the stage before the first run. | [The stage is put back](../night-mending.md) as the night found it. |
 
-The last needs a receipt that says that the table was empty, a check that it is empty again when the rerun commits, and a way past the other nights' turns. That was reasoned and not built. A night that has its TRUNCATE first can be mended.
+Rewinding has since replaced the first four fixes too.
 
 **Test.** `NightInputsTest.anExportOrASwapIsMended`, and `NightsInTurnTest.aDayThatIsDroppedAndFilledOrCarriedOnIsMended` with the two after it. The script `night-ordinary-loads-cannot-be-mended` has the rest.
 

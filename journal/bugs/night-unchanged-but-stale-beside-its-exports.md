@@ -6,7 +6,7 @@
 
 **Cause.** The marks of exports travel in a setting of 4,096 characters, and their fingerprints in the receipt's label. What does not fit counts as changed. The exports of a backfill's later dates count towards the same 200. The listing refuses a file beside its compressed copy, also if the night has written that.
 
-**Fix.** None; it is open, and no change was tried. The limits need another way to send marks and keep fingerprints. `--ignore-changes` finishes the night.
+**Fix.** [The night's record](../night-mending.md) has all exports, and the listing leaves them out before it judges the folder.
 
 **Test.** `scripts/bugs/night-unchanged-but-stale-beside-its-exports.py`
 

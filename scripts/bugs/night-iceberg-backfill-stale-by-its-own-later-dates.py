@@ -1,4 +1,3 @@
-# Open: rank 2.
 """Broken promise: a backfill that appends each date to one Iceberg table, and that date's total to another, cannot be continued or run again: its first date is stale because of the backfill's own later appends.
 
 Promise: P83, P130 and P265; docs/nights.md (where nights that run the same file all write a table, a job "takes those of later ones for no correction").

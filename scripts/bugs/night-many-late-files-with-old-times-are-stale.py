@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: a night is stale, and needs `--rerun`, if hundreds of late files come into a large folder and are not its newest, although no file is lost.
 
 Promise: P130; docs/nights.md ("Go on after ... a late file").

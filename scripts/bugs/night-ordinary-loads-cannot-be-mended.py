@@ -1,4 +1,3 @@
-# Open: rank 2.
 """Broken promise: after a correction, a night is stale although running it again would be right, if it empties its staging table only at its end.
 
 Promise: P130, and docs/nights.md: "Go on after a failure, a late file or a corrected source".

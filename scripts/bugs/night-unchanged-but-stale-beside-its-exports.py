@@ -1,4 +1,3 @@
-# Open: rank 3.
 """Broken promise: a night that nobody has touched is stale, because "its files have changed", if it exports into its input over 200 files or a compressed copy of one, or fails before it has replaced over 30.
 
 Promise: P83 and P130; docs/nights.md ("the very files that a later COPY of the night has written" are no correction). All were done before inputs near an export were watched.

@@ -231,8 +231,8 @@ final class WebConsoleTest {
       visit(browser, "runs", HOSTILE_NAME, "Last started");
       browser.findElement(By.cssSelector("main td a")).click();
       awaitText(browser, "4 of 6");
-      awaitText(browser, "Expected end");
-      awaitText(browser, "in time");
+      awaitText(browser, "no earlier run tells the times");
+      awaitText(browser, "not reached yet");
       await(
           () ->
               String.valueOf(
@@ -267,11 +267,8 @@ final class WebConsoleTest {
             .toString();
     assertThat(CLUSTER.stowage("run", "--night", "mended", file).out())
         .contains("1 done, 2 failed, 1 skipped");
-    String graph = "SELECT id FROM system.jobs WHERE job_key LIKE 'mended/graph/%/0'";
-    String firstRun = rows(ADMIN, graph).replaceAll("\\D", "");
-    CLUSTER.execute("CREATE TABLE mended_input AS SELECT 1 AS k");
-    assertThat(CLUSTER.stowage("run", "--night", "mended", file).out())
-        .contains("3 done, 1 failed");
+    String id =
+        rows(ADMIN, "SELECT id FROM system.nights WHERE name = 'mended'").replaceAll("\\D", "");
     ChromeDriver browser = openBrowser();
     try {
       browser.get(CONSOLE.toString());
@@ -279,11 +276,15 @@ final class WebConsoleTest {
       awaitText(browser, "The night");
       visit(
           browser,
-          "run/" + firstRun,
+          "run/" + id,
           "1 of 4",
           "and 3 failed, stale or skipped",
           "planner cannot be",
           "a job that must come before it");
+      CLUSTER.execute("CREATE TABLE mended_input AS SELECT 1 AS k");
+      assertThat(CLUSTER.stowage("run", "--night", "mended", file).out())
+          .contains("3 done, 1 failed");
+      awaitText(browser, "3 of 4");
     } finally {
       browser.quit();
     }

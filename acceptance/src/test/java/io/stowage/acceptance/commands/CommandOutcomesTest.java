@@ -3,24 +3,18 @@ package io.stowage.acceptance.commands;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
-import io.stowage.cli.client.CoordinatorConnector;
-import io.stowage.cli.night.FileOrder;
-import io.stowage.cli.night.IcebergIdentities;
-import io.stowage.cli.night.JobFileParser;
-import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
-import io.stowage.cli.night.NightPlan;
-import io.stowage.cli.night.RerunRequest;
-import io.stowage.cli.night.RetryingJobSubmitter;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -188,13 +182,10 @@ final class CommandOutcomesTest {
     cluster.execute("CREATE SCHEMA yard; CREATE TABLE yard.t (k int)");
     cluster.stowage("run", "--night", "monday", write(first)).succeeded();
 
-    ExternalProcessRun resumed =
-        cluster.stowage("run", "--night", "monday", write("SET search_path = yard; " + again));
+    monday("SET search_path = yard; " + again).succeeded();
 
-    assertThat(resumed.exit()).isEqualTo(1);
-    assertThat(resumed.out()).containsPattern("stale .*search path");
-    assertThat(cluster.column("TABLE yard.t")).isEmpty();
-    assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
+    assertThat(cluster.column("TABLE yard.t")).containsExactly("2");
+    assertThat(cluster.column(ROWS)).as("what a removed job wrote").containsExactly("0", "1", "2");
   }
 
   static Stream<String> reformattedJobs() {
@@ -236,19 +227,21 @@ final class CommandOutcomesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO archive TABLE %s; INSERT INTO t VALUES (2)",
-        "INSERT INTO %s VALUES (2); CREATE TABLE report AS TABLE t",
-        "TRUNCATE %s; INSERT INTO t VALUES (2)"
-      })
-  void aNightIsRefusedIfACorrectedJobBelongsBeforeOneThatIsDone(String night) throws Exception {
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INSERT INTO archive TABLE %s; INSERT INTO t VALUES (2) | archive | [0, 1]
+          INSERT INTO %s VALUES (2); CREATE TABLE report AS TABLE t | report | [0, 1, 2]
+          TRUNCATE %s; INSERT INTO t VALUES (2) | t | [2]
+          """)
+  void aCorrectedJobTakesItsPlaceBeforeOneThatIsDone(String night, String table, String rows)
+      throws Exception {
     assertThat(monday(night.formatted("misspelled")).out()).contains("1 done, 1 failed");
-    List<String> rows = cluster.column(ROWS);
 
-    assertThat(monday(night.formatted("t")).failed()).contains("night.sql:1 must run before");
-    assertThat(cluster.column(ROWS)).isEqualTo(rows);
-    assertThat(cluster.column("TABLE archive")).isEmpty();
+    monday(night.formatted("t")).succeeded();
+
+    assertThat(cluster.column("TABLE " + table)).hasToString(rows);
   }
 
   @ParameterizedTest
@@ -268,13 +261,15 @@ final class CommandOutcomesTest {
   }
 
   @Test
-  void aNightIsRefusedIfANewTableWouldHaveTakenRowsThatAreStoredAlready() throws Exception {
+  void aNewTableTakesTheRowsThatWentToTheOneWhichItHides() throws Exception {
     cluster.execute("CREATE SCHEMA yard");
     String night = "SET search_path = yard, public; %s INSERT INTO t VALUES (2)";
     monday(night.formatted("")).succeeded();
 
-    assertThat(monday(night.formatted("CREATE TABLE t (k int);")).failed())
-        .contains("must run before");
+    monday(night.formatted("CREATE TABLE t (k int);")).succeeded();
+
+    assertThat(cluster.column("TABLE yard.t")).containsExactly("2");
+    assertThat(cluster.column(ROWS)).containsExactly("0", "1");
   }
 
   @Test
@@ -358,10 +353,16 @@ final class CommandOutcomesTest {
 
   @Test
   void aNightThatTheReleaseBeforeBeganIsNotRunAgain() throws Exception {
-    cluster.execute("SET job_key = 'mon_day%/" + "5e".repeat(16) + "'; INSERT INTO t VALUES (2)");
+    String job = "INSERT INTO t VALUES (2)";
+    Hasher words =
+        Hashing.murmur3_128().newHasher().putString(write(job).toRealPath().toString(), UTF_8);
+    for (SqlToken token : TokenCursor.of(job).takeUntil(_ -> false)) {
+      words.putString(token.kind().name(), UTF_8);
+      words.putInt(token.value().length()).putString(token.value(), UTF_8);
+    }
+    cluster.execute("SET job_key = 'mon_day%%/%s-0'; %s".formatted(words.hash(), job));
 
-    assertThat(monday("INSERT INTO t VALUES (2)").failed())
-        .contains("an earlier release's command");
+    assertThat(monday(job).failed()).contains("an earlier release has run the night");
     assertThat(cluster.column(ROWS)).containsExactly("0", "1", "2");
   }
 
@@ -383,16 +384,8 @@ final class CommandOutcomesTest {
     String night =
         "INSERT INTO archive SELECT max(length(md5(i::text))) FROM t, generate_series(1, 100000000000) g (i); "
             + change;
-    var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
-    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
-      var jobs = JobFileParser.parse("f", "/f", night);
-      var request = new RerunRequest(FileOrder.GIVEN, List.of(), true);
-      var plan =
-          NightPlan.of(
-              "n", false, jobs, request, _ -> new IcebergIdentities.Identity.Unknown(), submitter);
-      var endings =
-          CompletableFuture.supplyAsync(
-              () -> new JobGraphRunner(submitter, 1, false, _ -> {}).run(plan));
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      var endings = thread.submit(() -> CommandTestbed.runNight(cluster.url(), night, _ -> {}));
       while (cluster.column("SELECT id FROM system.jobs WHERE state = 'running'").isEmpty()) {
         assertThat(endings).isNotDone();
       }

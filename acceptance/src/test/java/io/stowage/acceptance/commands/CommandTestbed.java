@@ -6,20 +6,35 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.cli.StowageMain;
+import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.FileOrder;
+import io.stowage.cli.night.JobFileParser;
+import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.NightRun;
+import io.stowage.cli.night.RerunRequest;
+import io.stowage.cli.night.RetryingJobSubmitter;
+import io.stowage.cli.night.ScriptJob;
+import io.stowage.cli.night.ScriptParameters;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.PrintStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A cluster within this process, and the {@code stowage} command as its client. */
@@ -47,6 +62,10 @@ final class CommandTestbed implements AutoCloseable {
 
   /** Runs a command in this process, which is quicker than by the launcher. */
   ExternalProcessRun stowage(Object... words) {
+    return stowageAt(url(), words);
+  }
+
+  ExternalProcessRun stowageAt(String url, Object... words) {
     PrintStream realOut = System.out;
     PrintStream realErr = System.err;
     var out = new ByteArrayOutputStream();
@@ -56,7 +75,7 @@ final class CommandTestbed implements AutoCloseable {
     try {
       int exit =
           StowageMain.execute(
-              Stream.concat(Stream.of(words).map(String::valueOf), Stream.of("--url", url()))
+              Stream.concat(Stream.of(words).map(String::valueOf), Stream.of("--url", url))
                   .toArray(String[]::new));
       return new ExternalProcessRun(exit, out.toString(UTF_8), err.toString(UTF_8));
     } finally {
@@ -88,6 +107,51 @@ final class CommandTestbed implements AutoCloseable {
       }
       return values.stream().sorted().toList();
     }
+  }
+
+  /**
+   * Runs the night monday as the user of a URL, and gives each line to a listener as it is printed.
+   */
+  static List<JobEndState> runNight(String url, String night, Consumer<String> lines)
+      throws SQLException {
+    return runNight(url, "monday", JobFileParser.parse("f", "/f", night), lines);
+  }
+
+  /** It gives up at once if the cluster is out of reach. */
+  static List<JobEndState> runNight(
+      String url, String name, List<ScriptJob> jobs, Consumer<String> lines) throws SQLException {
+    var output =
+        new NightRun.NightOutput() {
+          @Override
+          public void say(String line) {
+            lines.accept(line);
+          }
+
+          @Override
+          public void ended(String line, int count, int total) {
+            lines.accept(line);
+          }
+        };
+    try (var submitter =
+        new RetryingJobSubmitter(
+            new CoordinatorConnector(List.of(URI.create(url))), Duration.ZERO)) {
+      return new NightRun(
+              name, jobs, new RerunRequest(FileOrder.GIVEN, List.of(), true), 1, submitter, output)
+          .run();
+    }
+  }
+
+  static List<ScriptJob> jobsIn(List<Path> files, Map<String, String> parameters)
+      throws IOException {
+    List<ScriptJob> jobs = new ArrayList<>();
+    for (Path file : files) {
+      jobs.addAll(
+          JobFileParser.parse(
+              file.toString(),
+              file.toRealPath().toString(),
+              ScriptParameters.fill(file.toString(), Files.readString(file), parameters)));
+    }
+    return jobs;
   }
 
   static void assertStale(ExternalProcessRun run, String reason) {

@@ -37,7 +37,7 @@ final class DatedNightsFuzzTest {
   private static final int USUAL_SEEDS = 10;
   private static final int ROUNDS = 4;
   private static final int MOST_DAYS = 3;
-  private static final int[] ONCE_FAILED = {};
+  private static final int[] ONCE_FAILED = {30, 57, 101};
   private static final String NIGHT = "night";
   private static final String REFERENCE = "reference";
   private static final AtomicInteger finishedSeeds = new AtomicInteger();
@@ -52,6 +52,7 @@ final class DatedNightsFuzzTest {
 
   private final List<String> jobs = new ArrayList<>();
   private final StringBuilder story = new StringBuilder();
+  private final NightFaults faults = new NightFaults(cluster, story);
   private boolean isBackfill;
   private int firstDay = 1;
   private int lastDay;
@@ -81,6 +82,7 @@ final class DatedNightsFuzzTest {
   @MethodSource("seeds")
   void theDatesEndAsInTheirOrderOrSaySo(int seed) throws Exception {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
+    faults.setSeed(seed);
     isBackfill = random.nextBoolean();
     firstDay = isBackfill && random.nextInt(4) == 0 ? 2 : 1;
     lastDay = 2 + random.nextInt(2);
@@ -97,6 +99,10 @@ final class DatedNightsFuzzTest {
     List<String> endings = new ArrayList<>();
     Map<String, Map<String, List<String>>> contentsByDates = new HashMap<>();
     for (int round = 0; round < ROUNDS; round++) {
+      faults.disturbTables(NIGHT);
+      faults.maybeKill(
+          isBackfill ? "january@" + date(firstDay) : "day" + firstDay,
+          CommandTestbed.jobsIn(files(), Map.of("DAY", date(firstDay))));
       String ending = runAllDates();
       assertThat(lateDay != 0 || !ending.equals("failed"))
           .as("only a late file fails a job: %s", story)
@@ -182,29 +188,24 @@ final class DatedNightsFuzzTest {
     for (int day = firstDay; day <= lastDay && !isBackfill; day++) {
       endings.add(run("--night=day" + day, "--param=DAY=" + date(day)));
     }
-    return Stream.of("failed", "refused", "stale")
-        .filter(endings::contains)
-        .findFirst()
-        .orElse("done");
+    return Stream.of("failed", "stale").filter(endings::contains).findFirst().orElse("done");
   }
 
   private String run(String night, String dates) throws IOException {
     ExternalProcessRun run =
-        cluster.stowage(
-            "run",
-            night,
-            dates,
-            "--order=given",
-            file("first.sql", jobs.subList(0, cut)),
-            file("second.sql", jobs.subList(cut, jobs.size())));
+        faults.stowage("run", night, dates, "--order=given", files().getFirst(), files().getLast());
     story.append('\n').append((run.out() + run.err()).replace(folder + "/", ""));
     if (run.exit() == 0) {
       return "done";
     }
-    if (run.err().contains("must run before")) {
-      return "refused";
-    }
+
     return run.out().contains("] failed") || !run.out().contains("] stale") ? "failed" : "stale";
+  }
+
+  private List<Path> files() throws IOException {
+    return List.of(
+        file("first.sql", jobs.subList(0, cut)),
+        file("second.sql", jobs.subList(cut, jobs.size())));
   }
 
   private Path file(String name, List<String> some) throws IOException {

@@ -49,8 +49,8 @@ final class MendedNightsFuzzTest {
   private final List<List<String>> files = new ArrayList<>();
   private final Map<String, String> tablesByOthersKey = new TreeMap<>();
   private final StringBuilder story = new StringBuilder();
+  private final NightFaults faults = new NightFaults(cluster, story);
   private int source = 1;
-  private boolean isEdited;
 
   static IntStream seeds() {
     int first = Integer.getInteger("firstNight", 0);
@@ -64,6 +64,7 @@ final class MendedNightsFuzzTest {
   @MethodSource("seeds")
   void aMendedNightEndsAsOneSessionWouldOrSaysSo(int seed) throws Exception {
     random.setSeed(seed * 0x9E3779B97F4A7C15L);
+    faults.setSeed(seed);
     story.append("the seed ").append(seed);
     cluster.execute(spell("CREATE LOCATION here '@'", NIGHT));
     deliverFile();
@@ -106,7 +107,7 @@ final class MendedNightsFuzzTest {
         List<String> file = files.get(random.nextInt(files.size()));
         int line = random.nextInt(file.size());
         String mark = MendedNightStatements.CORRECTABLE;
-        isEdited |= file.get(line).contains(mark);
+
         file.set(line, file.get(line).replace(mark, mark + "1"));
         story.append("\ncorrected: ").append(file.get(line));
       }
@@ -145,7 +146,7 @@ final class MendedNightsFuzzTest {
                       "CREATE OR REPLACE TABLE #1.added%d AS TABLE #1.source"))
               .formatted(1 + random.nextInt(999)));
     }
-    isEdited = true;
+
     story.append("\nrewritten:\n").append(String.join("\n", file));
   }
 
@@ -156,17 +157,16 @@ final class MendedNightsFuzzTest {
           Files.writeString(
               folder.resolve(file + ".sql"), spell(String.join(";\n", files.get(file)), NIGHT)));
     }
-    Map<String, List<String>> before = contents(NIGHT);
-    ExternalProcessRun run = cluster.stowage(command.toArray());
+    faults.disturbTables(NIGHT);
+    faults.maybeKill(
+        "monday",
+        CommandTestbed.jobsIn(
+            command.stream().filter(Path.class::isInstance).map(Path.class::cast).toList(),
+            Map.of()));
+    ExternalProcessRun run = faults.stowage(command.toArray());
     story.append('\n').append((run.out() + run.err()).replace(folder + "/", ""));
     for (Map.Entry<String, String> row : tablesByOthersKey.entrySet()) {
       assertThat(rowsOf("SELECT k FROM " + row.getValue())).as("%s", story).contains(row.getKey());
-    }
-    if (run.err().contains("must run before")) {
-      assertThat(isEdited).as("only a corrected or added write is refused: %s", story).isTrue();
-      assertThat(run.exit()).as("%s", story).isEqualTo(1);
-      assertThat(contents(NIGHT)).as("%s", story).isEqualTo(before);
-      return "refused";
     }
     if (run.exit() != 0) {
       return run.out().contains("] failed") || !run.out().contains("] stale") ? "failed" : "stale";

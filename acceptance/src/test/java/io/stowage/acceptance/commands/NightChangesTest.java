@@ -81,8 +81,13 @@ final class NightChangesTest {
     runAndRunAgain(night);
     deliver("in/a.csv", 555);
 
-    assertStale(run(night), "goes on to replace");
-    assertThat(kilosOf("t")).containsExactly("5", "6");
+    if (target.contains("b.csv")) {
+      assertStale(run(night), "cannot be undone");
+      assertThat(kilosOf("t")).containsExactly("5", "6");
+    } else {
+      runAndRunAgain(night);
+      assertThat(kilosOf("t")).containsExactly("555", "6");
+    }
   }
 
   @ParameterizedTest
@@ -186,11 +191,10 @@ final class NightChangesTest {
     runAndRunAgain(night);
     deliver("in/a.csv", 66);
 
-    assertStale(run(night), "what a later job has done to t");
+    runAndRunAgain(night);
     assertThat(kilosOf("audit")).containsExactly("1");
     assertThat(kilosOf("other")).containsExactly("66");
-    run(night, "--rerun=night.sql:2").succeeded();
-    assertNothingToDo(night);
+    assertThat(kilosOf("t")).containsExactly("1", "2");
   }
 
   @Test
@@ -251,7 +255,7 @@ final class NightChangesTest {
 
     Files.delete(folder.resolve("in/7.csv"));
     deliver("in/late.csv", 1);
-    assertStale(run(night), "files that are gone");
+    assertStale(run(night), "an input is gone");
   }
 
   @ParameterizedTest
@@ -297,18 +301,16 @@ final class NightChangesTest {
     assertThat(kilosOf("t")).containsExactly("5");
 
     deliver("in/a.csv", 66);
-    assertStale(run(night.formatted(right)), "(would read|goes on to replace)");
-    assertThat(kilosOf("t")).containsExactly("5");
+    runAndRunAgain(night.formatted(right));
+    assertThat(kilosOf("t")).containsExactly("66");
   }
 
   @Test
-  void norDoesACorrectedLoadReadItUntilItIsRemoved() throws Exception {
+  void norDoesACorrectedLoadReadIt() throws Exception {
     String night = LOAD.formatted("'@/in/*.csv'") + "COPY t TO '@/in/all.csv' (HEADER)";
     run(night).succeeded();
     String corrected = night.replace("SELECT kg", "SELECT 2 * kg AS kg").replace("in/all", "all");
-    assertStale(run(corrected), "would read .*in/all.csv");
 
-    Files.delete(folder.resolve("in/all.csv"));
     runAndRunAgain(corrected);
     assertThat(kilosOf("t")).containsExactly("10");
   }
@@ -317,8 +319,7 @@ final class NightChangesTest {
   void norDoesALaterJobReadItBesideItsCorrection() throws Exception {
     String night = "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER);" + LOAD.formatted("'@/in'");
     run(night).succeeded();
-    assertThat(run(night.replace("x.csv", "y.csv"), "--rerun=night.sql").err())
-        .containsPattern("would read .*in/x.csv");
+    runAndRunAgain(night.replace("x.csv", "y.csv"));
     assertThat(kilosOf("t")).containsExactly("5", "7");
   }
 
@@ -326,33 +327,31 @@ final class NightChangesTest {
   void norDoesACorrectedCopyReadItsOwn() throws Exception {
     String night = "COPY (SELECT kg FROM read_csv('@/in/*.csv')) TO '@/%s' (HEADER)";
     run(night.formatted("in/all.csv")).succeeded();
-    assertStale(run(night.formatted("all.csv")), "would read .*in/all.csv");
-    assertThat(folder.resolve("all.csv")).doesNotExist();
 
-    Files.delete(folder.resolve("in/all.csv"));
     runAndRunAgain(night.formatted("all.csv"));
     assertThat(kilosOf("read_csv('@/all.csv')")).containsExactly("5");
   }
 
   @Test
-  void aJobThatHasReadAWithdrawnExportIsStaleUntilItIsLetReadThat() throws Exception {
+  void aWithdrawnExportIsPassedOverUntilAFileIsDeliveredInItsPlace() throws Exception {
     String night = "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER);\n" + LOAD.formatted("'@/in'");
     run(night).succeeded();
     String corrected = night.replace("in/x.csv", "x.csv");
-    assertThat(run(corrected, "--rerun=t").failed()).containsPattern("would read .*in/x.csv");
-    assertStale(run(corrected), "would read .*in/x.csv");
 
-    run(corrected, "--rerun=night.sql:2").succeeded();
-    assertNothingToDo(corrected);
-    assertThat(kilosOf("t")).containsExactly("5", "7");
+    runAndRunAgain(corrected);
+    assertThat(kilosOf("t")).containsExactly("5");
+
+    deliver("in/x.csv", 888);
+    runAndRunAgain(corrected);
+    assertThat(kilosOf("t")).containsExactly("5", "888");
   }
 
   @Test
   void anAddedLoadDoesNotReadTheExportOfALaterJob() throws Exception {
     String export = "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER)";
     run(export).succeeded();
-    assertThat(run(LOAD.formatted("'@/in'") + export, "--rerun=night.sql:1").failed())
-        .contains("goes on to replace");
+    runAndRunAgain(LOAD.formatted("'@/in'") + export);
+    assertThat(kilosOf("t")).containsExactly("5");
   }
 
   @Test
@@ -360,7 +359,8 @@ final class NightChangesTest {
     String night = "COPY (SELECT kg FROM read_csv('@/in')) TO '@/one.csv' (HEADER)";
     Path export = file("export", "COPY (SELECT 7 AS kg) TO '@/in/x.csv' (HEADER)");
     cluster.stowage("run", "--night=monday", file("night", night), export).succeeded();
-    assertStale(run(night.replace("one.csv", "two.csv")), "would read .*in/x.csv");
+    runAndRunAgain(night.replace("one.csv", "two.csv"));
+    assertThat(kilosOf("read_csv('@/two.csv')")).containsExactly("5");
   }
 
   @Test
@@ -374,11 +374,9 @@ final class NightChangesTest {
     String load = LOAD.formatted("'@/in'");
     Path export = file("export", "COPY t TO '@/in/all.csv' (HEADER)");
     cluster.stowage("run", "--night=monday", file("night", load), export).succeeded();
-    assertStale(run(load), "would read .*in/all.csv");
+    assertNothingToDo(load);
+    run(load, "--rerun=t").succeeded();
     assertThat(kilosOf("t")).containsExactly("5");
-
-    run(load, "--rerun=night.sql:1").succeeded();
-    assertThat(kilosOf("t")).containsExactly("5", "5");
   }
 
   @Test
@@ -394,7 +392,8 @@ final class NightChangesTest {
     assertThat(kilosOf("read_parquet('@/bal')")).containsExactly("10", "11", "12", "13", "14");
 
     cluster.execute(inFolder(first.formatted(20)));
-    assertStale(run(night, "--backfill=DAY=2027-01-02..2027-01-05"), "its files have changed");
+    run(night, "--backfill=DAY=2027-01-02..2027-01-05").succeeded();
+    assertThat(kilosOf("read_parquet('@/bal')")).containsExactly("20", "21", "22", "23", "24");
   }
 
   private void runAndRunAgain(String night) throws IOException {

@@ -62,11 +62,8 @@ final class NightInputsTest {
                 + BILL.formatted(input));
     failMondayAndRunTuesday(load, facts);
 
-    assertStale(runDay(1, facts), "another night");
+    runDay(1, facts).succeeded();
     assertThat(kilosOf("days")).containsExactly("10", "20");
-    assertThat(kilosOf("bills")).containsExactly("20");
-
-    runDay(1, load, facts).succeeded();
     assertThat(kilosOf("bills")).containsExactly("10", "20");
   }
 
@@ -80,8 +77,9 @@ final class NightInputsTest {
     Path night = file("night", staging + ROWS + ";" + BILL.formatted("stage"));
     failMondayAndRunTuesday(night);
 
-    assertStale(runDay(1, night), "another night may have removed");
-    assertThat(kilosOf("bills")).containsExactly("20");
+    runDay(1, night).succeeded();
+    assertThat(kilosOf("bills")).containsExactly("10", "20");
+    assertThat(kilosOf("stage")).containsExactly("20");
   }
 
   @ParameterizedTest
@@ -96,7 +94,7 @@ final class NightInputsTest {
     List<String> first = kilosOf("total");
     cluster.execute("CREATE OR REPLACE TABLE scans AS SELECT * FROM (VALUES (11), (999)) v (kg)");
 
-    assertStale(runDay(1, night), "since this night edited it");
+    assertStale(runDay(1, night), "has edited scans");
     assertThat(kilosOf("total")).isEqualTo(first);
 
     cluster.execute("DELETE FROM scans WHERE kg > " + limit);
@@ -136,9 +134,9 @@ final class NightInputsTest {
             "CREATE TABLE IF NOT EXISTS lake.reports.total AS SELECT max(kg) AS kg FROM scans");
     runDay(1, night).succeeded();
     cluster.execute("UPDATE scans SET kg = 11");
-    assertStale(runDay(1, night), "would keep");
+    assertStale(runDay(1, night), "cannot be undone");
 
-    runDay(1, night, "--rerun=night.sql").succeeded();
+    runDay(1, night, "--rerun=night.sql:1").succeeded();
     runDay(1, night).succeeded();
   }
 
@@ -173,10 +171,10 @@ final class NightInputsTest {
     cluster.execute("INSERT INTO days VALUES (-1, 0); CREATE TABLE today AS SELECT 0 AS day");
     Path night = file("night", "DELETE FROM days WHERE day < 0;" + text);
     failMondayAndRunTuesday(night);
-    List<String> before = kilosOf("days");
+    runDay(1, night).succeeded();
+    runDay(2, night).succeeded();
 
-    assertStale(runDay(1, night), "would read");
-    assertThat(kilosOf("days")).isEqualTo(before);
+    assertThat(kilosOf("days")).containsExactly("10", "20");
   }
 
   @ParameterizedTest
@@ -189,8 +187,8 @@ final class NightInputsTest {
     Path night = file("night", text);
     failMondayAndRunTuesday(night);
 
-    assertStale(runDay(1, night), "another night");
-    assertThat(kilosOf("days")).containsExactly("20");
+    runDay(1, night).succeeded();
+    assertThat(kilosOf("days")).containsExactly("10", "20");
   }
 
   @Test
@@ -201,11 +199,11 @@ final class NightInputsTest {
     cluster.execute("UPDATE rates SET rate = 1");
     runDay(2, file("tuesday", text)).succeeded();
 
-    assertStale(runDay(1, file("monday", text), "--ignore-changes"), "another night");
+    assertStale(runDay(1, file("monday", text), "--ignore-changes"), "has edited today");
   }
 
   @Test
-  void aRerunByTheNameOfItsTableIsCheckedToo() throws Exception {
+  void norDoesARerunByTheNameOfItsTable() throws Exception {
     Path night =
         file(
             "night",
@@ -215,7 +213,7 @@ final class NightInputsTest {
     runDay(1, night).succeeded();
     runDay(2, night).succeeded();
 
-    assertThat(runDay(1, night, "--rerun=days").err()).contains("another night");
+    runDay(1, night, "--rerun=days").succeeded();
     assertThat(kilosOf("days")).containsExactly("10", "20");
   }
 
@@ -231,19 +229,19 @@ final class NightInputsTest {
             file("tidy", tidy))
         .succeeded();
 
-    assertStale(runDay(1, report), "another file");
+    runDay(1, report, "--rerun=total").succeeded();
     assertThat(kilosOf("total")).containsExactly("10", "20");
   }
 
   @Test
-  void aCopyWithoutOverwriteTakesNoTurnWithItsFolder() throws Exception {
+  void theExportOfALaterNightIsWrittenAgainAfterTheMendedOne() throws Exception {
     Path night = file("night", "COPY (" + ROWS + ") TO '@/out'");
     runDay(1, night).succeeded();
     Files.move(folder.resolve("out"), folder.resolve("collected"));
     cluster.execute("INSERT INTO scans VALUES (3, 30)");
     runDay(2, night).succeeded();
 
-    assertStale(runDay(1, night), "what others have written");
+    runDay(1, night).succeeded();
     assertThat(kilosOf(inFolder("read_parquet('@/out')"))).containsExactly("20");
   }
 
@@ -299,7 +297,7 @@ final class NightInputsTest {
     runDay(2, "--order=given", keep, rebuild).succeeded();
     cluster.execute("UPDATE rates SET rate = 1");
 
-    assertStale(renames ? runDay(1, "--order=given", keep, rebuild) : runDay(1, rebuild), "");
+    (renames ? runDay(1, "--order=given", keep, rebuild) : runDay(1, rebuild)).succeeded();
     assertThat(kilosOf("days")).containsExactly("10", "20");
   }
 
@@ -317,7 +315,7 @@ final class NightInputsTest {
     Files.move(folder.resolve("in/other"), folder.resolve("archived"));
     cluster.execute("UPDATE scans SET kg = 11");
 
-    assertStale(runDay(1, night), "files that are gone");
+    assertStale(runDay(1, night), "an input is gone");
     assertThat(kilosOf("total")).containsExactly("10", "7");
   }
 
@@ -338,8 +336,9 @@ final class NightInputsTest {
     runDay(2, night).succeeded();
     cluster.execute("UPDATE rates SET rate = 2");
 
-    assertStale(runDay(1, night), "what others have written to days");
-    assertThat(kilosOf("days")).containsExactly("10", "20");
+    runDay(1, night).succeeded();
+    runDay(2, night).succeeded();
+    assertThat(kilosOf("days")).containsExactly("10", "2");
   }
 
   @ParameterizedTest
@@ -357,7 +356,7 @@ final class NightInputsTest {
     Files.delete(folder.resolve("0.csv"));
     Files.writeString(folder.resolve("late.csv"), "kg\n1000\n");
 
-    assertStale(runDay(1, night), "files that are gone");
+    assertStale(runDay(1, night), "an input is gone");
     assertThat(kilosOf("total")).map(Integer::valueOf).containsExactly(files + 1);
     runDay(1, night, "--rerun=night.sql:1").succeeded();
     assertThat(kilosOf("total")).map(Integer::valueOf).containsExactly(files + 1000);

@@ -2,25 +2,18 @@ package io.stowage.acceptance.commands;
 
 import static io.stowage.acceptance.commands.CommandTestbed.assertStale;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.google.common.io.MoreFiles;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
-import io.stowage.cli.night.FileOrder;
-import io.stowage.cli.night.IcebergIdentityLookup;
-import io.stowage.cli.night.JobFileParser;
-import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
-import io.stowage.cli.night.NightPlan;
-import io.stowage.cli.night.RerunRequest;
-import io.stowage.cli.night.RetryingJobSubmitter;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -65,7 +58,9 @@ final class NightReceiptsTest {
     correctSource();
     run("monday", night).succeeded();
     cluster.execute("INSERT INTO t VALUES (99, 5)");
-    assertCorrectionIsStale(night, "what others have written to t", "2", "99");
+    assertCorrectionGives(night, "3", "99");
+    cluster.execute("DELETE FROM t WHERE k = 3");
+    assertCorrectionIsStale(night, "somebody else has edited t", "99");
   }
 
   @ParameterizedTest
@@ -75,15 +70,15 @@ final class NightReceiptsTest {
     correctSource();
 
     assertThat(runAs(cluster.url(), night, "INSERT INTO t VALUES (99, 5)"))
-        .contains(JobEndState.STALE);
-    assertThat(keysOf("t")).containsExactly("1", "99");
+        .allMatch(JobEndState::isDone);
+    assertThat(keysOf("t")).containsExactly("2", "99");
   }
 
   @Test
   void norAnotherNightsAppend() throws Exception {
     run("monday", RELOAD).succeeded();
     run("tuesday", "INSERT INTO t VALUES (99, 5)").succeeded();
-    assertCorrectionIsStale(RELOAD, "what others have written to t", "1", "99");
+    assertCorrectionGives(RELOAD, "2", "99");
   }
 
   @Test
@@ -93,7 +88,7 @@ final class NightReceiptsTest {
     assertThat(run("monday", night).out()).contains("2 done, 1 failed");
     cluster.execute("INSERT INTO t VALUES (99, 5); CREATE TABLE late AS SELECT 7 AS k, 5 AS day");
     run("monday", night).succeeded();
-    assertCorrectionIsStale(night, "what others have written to t", "1", "7", "99");
+    assertCorrectionIsStale(night, "has expired", "1", "7", "99");
   }
 
   @ParameterizedTest
@@ -105,7 +100,9 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
     Files.delete(file);
     cluster.execute("DROP TABLE north");
-    assertCorrectionIsStale(night, "needs", "1", "7");
+    correctSource();
+    assertThat(run("monday", night).exit()).isEqualTo(1);
+    assertThat(keysOf("t")).hasSize(2).contains("7");
   }
 
   @Test
@@ -115,7 +112,8 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
     Files.writeString(folder.resolve("in.csv"), "day,k\n5,20\n6,1,5\n7,0\n");
 
-    assertStale(run("monday", night), "cannot be read");
+    assertThat(run("monday", night).out()).containsPattern("failed r .*3 values");
+    assertThat(keysOf("r")).containsExactly("1");
   }
 
   @Test
@@ -141,9 +139,9 @@ final class NightReceiptsTest {
         "SET job_key = 'own'; INSERT INTO t TABLE source",
         "BEGIN; CREATE TABLE IF NOT EXISTS t (k int); ALTER TABLE t REPLACE SUBPARTITION (5) AS TABLE t UNION ALL TABLE source; COMMIT"
       })
-  void anAppendWhoseInputHasChangedIsStale(String night) throws Exception {
+  void anAppendWhoseInputHasChangedTakesThePlaceOfTheFirst(String night) throws Exception {
     run("monday", night).succeeded();
-    assertCorrectionIsStale(night, "has changed source", "1");
+    assertCorrectionGives(night, "2");
   }
 
   @ParameterizedTest
@@ -189,9 +187,12 @@ final class NightReceiptsTest {
     run("monday", "INSERT INTO t TABLE source").succeeded();
     Path moved = Files.copy(folder.resolve("monday.sql"), folder.resolve("moved.sql"));
 
-    assertStale(cluster.stowage("run", "--night", "monday", moved), "no longer in its files");
-    assertStale(run("monday", "INSERT INTO t SELECT * FROM source"), "no longer in its files");
-    assertThat(keysOf("t")).containsExactly("1");
+    assertThat(cluster.stowage("run", "--night", "monday", moved).succeeded())
+        .contains("in an earlier run");
+    Files.writeString(moved, "INSERT INTO t SELECT k + 1, day FROM source");
+    cluster.stowage("run", "--night", "monday", moved).succeeded();
+
+    assertThat(keysOf("t")).containsExactly("2");
   }
 
   @ParameterizedTest
@@ -294,15 +295,6 @@ final class NightReceiptsTest {
   }
 
   @Test
-  void aNightWhoseBeginningHasLeftTheHistoryIsRefused() throws Exception {
-    cluster.execute(
-        "SET job_receipt = '*|f/c//k/0badcafe|monday'; SET job_key = 'monday/last'; SELECT 1");
-
-    assertThat(run("monday", "INSERT INTO t TABLE source").failed())
-        .contains("have left the job history");
-  }
-
-  @Test
   void aQueryOfTheCatalogsRunsOnce() throws Exception {
     String night = "SELECT pg_size_pretty(pg_table_size('t')); DROP TABLE t";
     run("monday", night).succeeded();
@@ -318,7 +310,7 @@ final class NightReceiptsTest {
           BEGIN; CREATE TABLE IF NOT EXISTS r (k int); INSERT INTO r VALUES (1); COMMIT | SELECT 1 | r
           CREATE TABLE r AS TABLE source | SELECT 1 | r
           ALTER TABLE t REPLACE SUBPARTITION (5) AS TABLE source | SELECT 1 | t
-          INSERT INTO t TABLE source | ALTER TABLE t RENAME TO r | r
+          INSERT INTO t TABLE source | ALTER TABLE t COMPACT | t
           """)
   void aCorrectedLoadIsNotAddedToTheFirst(String load, String meanwhile, String table)
       throws Exception {
@@ -328,8 +320,8 @@ final class NightReceiptsTest {
         "BEGIN; CREATE TABLE IF NOT EXISTS %1$s (k int); INSERT INTO %1$s (k) VALUES (2); COMMIT"
             .formatted(table);
 
-    assertStale(run("monday", corrected), "no longer in its files");
-    assertThat(keysOf(table)).containsExactly("1");
+    run("monday", corrected).succeeded();
+    assertThat(keysOf(table)).containsExactly("2");
   }
 
   @Test
@@ -340,7 +332,20 @@ final class NightReceiptsTest {
     run("monday", night.formatted(2)).succeeded();
     cluster.execute("CREATE TABLE w.other AS SELECT 99 AS k");
 
-    assertStale(run("monday", night.formatted(3)), "w.other");
+    run("monday", night.formatted(3)).succeeded();
+    assertThat(keysOf("w.other")).containsExactly("99");
+  }
+
+  @Test
+  void norOneThatOthersHaveAddedToWhatItDrops() throws Exception {
+    cluster.execute("CREATE SCHEMA w; CREATE TABLE w.old (k int)");
+    String night =
+        "BEGIN; DROP SCHEMA w CASCADE; CREATE SCHEMA w; CREATE TABLE w.r AS TABLE source; COMMIT";
+    run("monday", night).succeeded();
+    cluster.execute("CREATE TABLE w.other AS SELECT 99 AS k");
+    correctSource();
+
+    assertThat(run("monday", night).out()).containsPattern("failed .*w.other");
     assertThat(keysOf("w.other")).containsExactly("99");
   }
 
@@ -363,10 +368,7 @@ final class NightReceiptsTest {
     run("monday", night.formatted(10, 1)).succeeded();
     run("monday", night.formatted(20, 1)).succeeded();
 
-    assertStale(run("monday", night.formatted(30, 2)), "no longer in its files");
-    assertThat(keysOf("t")).containsExactly("20");
-
-    run("monday", "ALTER TABLE t DROP SUBPARTITION (1);" + night.formatted(30, 2)).succeeded();
+    run("monday", night.formatted(30, 2)).succeeded();
     assertThat(keysOf("t")).containsExactly("30");
   }
 
@@ -374,10 +376,7 @@ final class NightReceiptsTest {
   void norIsAnAppendThatBecomesSuchALoad() throws Exception {
     run("monday", "INSERT INTO t VALUES (10, 1)").succeeded();
     String night = "ALTER TABLE t REPLACE SUBPARTITION (2) AS SELECT 20, 2";
-    assertStale(run("monday", night), "no longer in its files");
 
-    cluster.execute("DELETE FROM t");
-    run("monday", night, "--rerun=monday.sql:1").succeeded();
     run("monday", night).succeeded();
     assertThat(keysOf("t")).containsExactly("20");
   }
@@ -398,7 +397,7 @@ final class NightReceiptsTest {
           """
           DELETE FROM source WHERE k < 0; CREATE OR REPLACE TABLE r AS TABLE source | 1
           CREATE OR REPLACE TABLE r AS TABLE source; INSERT INTO source VALUES (7, 5) | 1
-          UPDATE source SET day = 6; TABLE source; CREATE TABLE r AS SELECT 1 AS k | 0
+          UPDATE source SET day = 6; TABLE source | 0
           """)
   void aTransactionsTargetIsAnInputOfItsOtherWrites(String statements, int exit) throws Exception {
     String night = "BEGIN; %s; COMMIT".formatted(statements);
@@ -409,7 +408,7 @@ final class NightReceiptsTest {
     ExternalProcessRun mended = run("monday", night);
     assertThat(mended.exit()).isEqualTo(exit);
     assertThat(mended.out())
-        .containsPattern(exit == 0 ? "in an earlier run" : "] stale .*has changed source");
+        .containsPattern(exit == 0 ? "in an earlier run" : "] stale .*has edited source");
   }
 
   static Stream<String> exports() {
@@ -430,8 +429,8 @@ final class NightReceiptsTest {
     cluster.execute(anotherExportLike(export));
     correctSource();
 
-    assertStale(run("monday", night), "what others have written to");
-    assertStale(run("monday", export.formatted("SELECT 7 AS k")), "what others have written to");
+    assertStale(run("monday", night), "cannot be undone");
+    assertStale(run("monday", export.formatted("SELECT 7 AS k")), "cannot be undone");
     assertThat(exportedKeys()).containsExactly("99");
 
     run("monday", night, "--rerun=monday.sql:1").succeeded();
@@ -466,7 +465,7 @@ final class NightReceiptsTest {
         "CREATE OR REPLACE TABLE r AS SELECT k + %d AS k FROM read_parquet('@/k.parquet'); COPY (SELECT 50 AS k) TO '@/k.parquet'";
     run("monday", night.formatted(1)).succeeded();
 
-    assertStale(run("monday", night.formatted(2)), "goes on to replace");
+    assertStale(run("monday", night.formatted(2)), "cannot be undone");
     assertThat(keysOf("r")).containsExactly("2");
   }
 
@@ -543,12 +542,12 @@ final class NightReceiptsTest {
   }
 
   @Test
-  void butNotIfItsRowsMeetThemOnlyInTheEnd() throws Exception {
+  void alsoIfItsRowsMeetThemOnlyInTheEnd() throws Exception {
     String night =
         RELOAD
             + "INSERT INTO t VALUES (NULL, 5); DELETE FROM t WHERE k IS NULL; ALTER TABLE t ALTER k SET NOT NULL";
     run("monday", night).succeeded();
-    assertCorrectionIsStale(night, "makes its table anew", "1");
+    assertCorrectionGives(night, "2");
   }
 
   @ParameterizedTest
@@ -557,14 +556,14 @@ final class NightReceiptsTest {
     "%s, ALTER k TYPE int",
     "BEGIN; %s; COMMIT, ALTER k SET DEFAULT 2"
   })
-  void nothingIsReloadedIntoATableThatAWithdrawnStatementHasAltered(String job, String wrong)
-      throws Exception {
+  void aCorrectedAlterationIsUndone(String job, String wrong) throws Exception {
     cluster.execute("CREATE TABLE fees (id int, k numeric(10, 2) DEFAULT 0.25)");
     String night = job.formatted("TRUNCATE fees; INSERT INTO fees VALUES (1); ALTER TABLE fees %s");
     run("monday", night.formatted(wrong)).succeeded();
 
-    assertStale(run("monday", night.formatted("ALTER k SET DEFAULT 3")), "no longer in its files");
-    assertThat(keysOf("fees")).containsExactly(wrong.endsWith("int") ? "0" : "0.25");
+    run("monday", night.formatted("ALTER k SET DEFAULT 3")).succeeded();
+    cluster.execute("INSERT INTO fees VALUES (2)");
+    assertThat(keysOf("fees")).containsExactly("0.25", "3.00");
   }
 
   @ParameterizedTest
@@ -595,8 +594,8 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
     cluster.execute("INSERT INTO source VALUES (-1, 5), (-1, 5), (NULL, 5)");
 
-    assertStale(run("monday", night), "makes its table anew");
-    assertThat(keysOf("t")).containsExactly("1");
+    run("monday", night).succeeded();
+    assertThat(keysOf("t WHERE k IS NOT NULL")).containsExactly("1");
   }
 
   @ParameterizedTest
@@ -606,18 +605,12 @@ final class NightReceiptsTest {
   void anIfNotExistsDoesNotPassOverTheNightsFormerTable(String first, String second)
       throws Exception {
     String night =
-        "CREATE TABLE IF NOT EXISTS r (%s);\nTRUNCATE r;\nINSERT INTO r SELECT k FROM source";
+        "CREATE TABLE IF NOT EXISTS r (%s); TRUNCATE r; INSERT INTO r SELECT k FROM source";
     run("monday", night.formatted(first)).succeeded();
     cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 2.25 AS k");
 
-    assertStale(
-        run("monday", night.formatted(second)),
-        "would keep r.*monday.sql:1 to keep its rows; to replace them, also add --rerun FILE:LINE");
-    assertThat(keysOf("r")).containsExactly("1");
+    run("monday", night.formatted(second)).succeeded();
 
-    cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
-    run("monday", night.formatted(second), "--rerun=monday.sql:1", "--rerun=monday.sql:2")
-        .succeeded();
     assertThat(keysOf("r")).containsExactly("2.25");
   }
 
@@ -636,13 +629,7 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
     cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 3.25 AS k");
 
-    for (int run = 0; run < 2; run++) {
-      assertStale(run("monday", night), "would keep r");
-      assertThat(keysOf("r")).containsExactly("2");
-    }
-
-    cluster.execute("ALTER TABLE r ALTER k TYPE numeric(9, 2)");
-    run("monday", night, "--rerun=r", "--rerun=monday.sql:1").succeeded();
+    run("monday", night).succeeded();
     assertThat(keysOf("r")).containsExactly("3.25");
     assertThat(run("monday", night).succeeded()).contains("has done 4 of the jobs");
   }
@@ -656,7 +643,8 @@ final class NightReceiptsTest {
     run("monday", night).succeeded();
     cluster.execute("CREATE OR REPLACE TABLE source AS SELECT 3.25 AS k");
 
-    assertStale(run("monday", night), "would keep r");
+    run("monday", night).succeeded();
+    assertThat(keysOf("r")).containsExactly("3.25");
   }
 
   @ParameterizedTest
@@ -706,7 +694,7 @@ final class NightReceiptsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"", "IF NOT EXISTS"})
-  void aCorrectedIndexGetsItsTableMadeAnew(String guard) throws Exception {
+  void aCorrectedIndexTakesThePlaceOfTheFormer(String guard) throws Exception {
     String night = "CREATE TABLE r AS TABLE source; CREATE %s INDEX %s i ON r (k)";
     run("monday", night.formatted("", guard)).succeeded();
     run("monday", night.formatted("UNIQUE", guard)).succeeded();
@@ -718,23 +706,16 @@ final class NightReceiptsTest {
   }
 
   @Test
-  void orIsStaleUntilTheFormerIsDropped() throws Exception {
-    String night = RELOAD + "\nCREATE %s INDEX i ON t (k)";
-    run("monday", night.formatted("")).succeeded();
-
-    assertStale(run("monday", night.formatted("UNIQUE")), "left an index");
-    cluster.execute("DROP INDEX i");
-    run("monday", night.formatted("UNIQUE"), "--rerun=monday.sql:2").succeeded();
-  }
-
-  @Test
-  void aJobThatIsHeldBackTellsWhyTheOtherIsStale() throws Exception {
+  void aStaleJobKeepsItsRowsWhileOthersAreMended() throws Exception {
     String night =
         "CREATE TABLE r AS TABLE source;\nINSERT INTO t TABLE source;\nINSERT INTO r TABLE t";
     run("monday", night).succeeded();
+    cluster.execute("UPDATE t SET k = 7");
     correctSource();
 
-    assertStale(run("monday", night), "comes after a job that is stale, t .*sql:2");
+    assertStale(run("monday", night), "somebody else has edited t");
+    assertThat(keysOf("t")).containsExactly("7");
+    assertThat(keysOf("r")).hasSize(2);
   }
 
   @Test
@@ -757,6 +738,13 @@ final class NightReceiptsTest {
 
   private String inFolder(String text) throws IOException {
     return text.replace("@", folder.toRealPath().toString());
+  }
+
+  private void assertCorrectionGives(String night, String... keys) throws Exception {
+    correctSource();
+    run("monday", night).succeeded();
+    assertThat(keysOf("t")).containsExactly(keys);
+    assertThat(run("monday", night).succeeded()).doesNotContain("rerun");
   }
 
   /** Corrects the source, and expects the table t to keep some keys. */
@@ -792,18 +780,13 @@ final class NightReceiptsTest {
 
   /** Another session sends a statement between the plan and its first job. */
   private List<JobEndState> runAs(String url, String night, String meanwhile) throws SQLException {
-    var coordinators = new CoordinatorConnector(List.of(URI.create(url)));
-    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
-      var plan =
-          NightPlan.of(
-              "monday",
-              true,
-              JobFileParser.parse("f", "/f", night),
-              new RerunRequest(FileOrder.GIVEN, List.of(), true),
-              new IcebergIdentityLookup(coordinators),
-              submitter);
-      cluster.execute(meanwhile);
-      return new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan);
-    }
+    return CommandTestbed.runNight(
+        url,
+        night,
+        line -> {
+          if (line.startsWith("Running")) {
+            assertThatCode(() -> cluster.execute(meanwhile)).doesNotThrowAnyException();
+          }
+        });
   }
 }

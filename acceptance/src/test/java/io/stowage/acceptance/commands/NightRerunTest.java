@@ -1,22 +1,14 @@
 package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
-import io.stowage.cli.client.CoordinatorConnector;
-import io.stowage.cli.night.FileOrder;
-import io.stowage.cli.night.IcebergIdentityLookup;
-import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
-import io.stowage.cli.night.NightPlan;
-import io.stowage.cli.night.RerunRequest;
-import io.stowage.cli.night.RetryingJobSubmitter;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -132,13 +124,13 @@ final class NightRerunTest {
   void anAppendIsNeverAppliedTwice(String night) throws Exception {
     monday(night).succeeded();
     doublePrices();
-
-    ExternalProcessRun again = monday(night);
-    assertThat(again.exit()).isEqualTo(1);
-    assertThat(again.out()).containsPattern("stale .*has changed prices, but log");
-    assertThat(monday(night, "--rerun", "log").failed()).contains("cannot run again");
     monday(night, "--ignore-changes").succeeded();
     assertThat(cluster.column("TABLE log")).containsExactly("10");
+
+    monday(night).succeeded();
+    monday(night, "--rerun", "log").succeeded();
+
+    assertThat(cluster.column("TABLE log")).containsExactly("20");
   }
 
   @ParameterizedTest
@@ -152,8 +144,9 @@ final class NightRerunTest {
     monday(night).succeeded();
     doublePrices();
 
-    assertThat(monday(night).out()).contains("stale");
-    assertThat(cluster.column("TABLE log")).containsExactly("10");
+    monday(night).succeeded();
+
+    assertThat(cluster.column("TABLE log")).containsExactly("20");
   }
 
   @ParameterizedTest
@@ -180,43 +173,34 @@ final class NightRerunTest {
   }
 
   @Test
-  void aJobThatAnotherRunSendsTooEarlyIsNotLost() throws Exception {
-    String insert = "INSERT INTO r VALUES (1)";
-    String night = "CREATE TABLE r AS TABLE prices; " + insert;
-    monday(night).succeeded();
-    String sent = "FROM system.job_receipts WHERE kind = 'append' AND name = 'r'";
-    String key = cluster.column("SELECT job_key " + sent).getFirst();
-    String label = cluster.column("SELECT label " + sent).getFirst();
-    doublePrices();
-    var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
-    var jobs = JobFileParser.parse("night.sql", folder.toRealPath() + "/night.sql", night);
-    var iceberg = new IcebergIdentityLookup(coordinators);
-    var request = new RerunRequest(FileOrder.GIVEN, List.of(), true);
-    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
-      var plan = NightPlan.of("monday", true, jobs, request, iceberg, submitter);
-      cluster.execute(
-          "SET job_receipt = '*|%s|monday'; SET job_key = '%s/rerun-2'; %s"
-              .formatted(label, key, insert));
-      assertThat(new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan))
-          .containsExactly(JobGraphRunner.JobEndState.STALE, JobGraphRunner.JobEndState.SKIPPED);
-    }
-    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO)) {
-      assertThat(NightPlan.of("monday", true, jobs, request, iceberg, submitter).isSettled())
-          .isFalse();
-    }
-    monday(night).succeeded();
-    assertThat(cluster.column("TABLE r")).containsExactly("1", "20");
+  void aRunThatAnotherHasOvertakenWritesNothingMore() throws Exception {
+    String night = "INSERT INTO log TABLE prices; INSERT INTO log VALUES (1)";
+    List<JobGraphRunner.JobEndState> first =
+        CommandTestbed.runNight(
+            cluster.url(),
+            night,
+            line -> {
+              if (line.startsWith("[1/2]")) {
+                assertThatCode(() -> CommandTestbed.runNight(cluster.url(), night, _ -> {}))
+                    .doesNotThrowAnyException();
+              }
+            });
+
+    assertThat(first)
+        .containsExactly(JobGraphRunner.JobEndState.DONE, JobGraphRunner.JobEndState.FAILED);
+    assertThat(cluster.column("TABLE log")).containsExactly("1", "10");
   }
 
   @Test
-  void aRerunThatFailsHalfwayIsFinishedByTheNextRun() throws Exception {
+  void aMendThatFailsHalfwayPublishesNothing() throws Exception {
     String night =
         "CREATE TABLE r AS TABLE prices; INSERT INTO r SELECT 5 / kg FROM read_csv('@/in.csv'); INSERT INTO r VALUES (1); UPDATE r SET price = price";
     Path file = Files.writeString(folder.resolve("in.csv"), "kg\n1\n");
     monday(night).succeeded();
     doublePrices();
     Files.writeString(file, "kg\n0\n0\n");
-    assertThat(monday(night).out()).contains("1 done, 1 failed, 2 skipped");
+    assertThat(monday(night).out()).contains("0 done, 1 failed, 3 skipped");
+    assertThat(cluster.column("SELECT sum(price) FROM r")).containsExactly("16");
     Files.writeString(file, "kg\n1\n");
 
     monday(night).succeeded();
@@ -224,16 +208,22 @@ final class NightRerunTest {
   }
 
   @Test
-  void rowsThatOthersHaveAddedAreReplacedOnlyOnRequest() throws Exception {
+  void othersAppendsAreKeptAndTheirEditsGoOnlyOnRequest() throws Exception {
     monday(TOTALS).succeeded();
     cluster.execute("INSERT INTO priced VALUES (5)");
-    monday(TOTALS).succeeded();
     doublePrices();
-    assertThat(monday(TOTALS).out()).contains("would replace what others have written to priced");
-    assertThat(cluster.column("TABLE totals")).containsExactly("15");
+    monday(TOTALS).succeeded();
+    assertThat(cluster.column("TABLE totals")).containsExactly("25");
+
+    cluster.execute("UPDATE priced SET price = 6 WHERE price = 5");
+    doublePrices();
+    assertThat(monday(TOTALS).out())
+        .containsPattern("stale priced .*somebody else has edited priced.*--rerun .*night.sql:1");
+    assertThat(cluster.column("TABLE priced")).containsExactly("20", "6");
 
     monday(TOTALS, "--rerun", "night.sql:1").succeeded();
-    assertThat(cluster.column("TABLE totals")).containsExactly("20");
+    assertThat(monday(TOTALS).succeeded()).doesNotContain("rerun");
+    assertThat(cluster.column("TABLE totals")).containsExactly("40");
   }
 
   @Test

@@ -1,24 +1,14 @@
 package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
-import io.stowage.cli.client.CoordinatorConnector;
-import io.stowage.cli.night.FileOrder;
-import io.stowage.cli.night.IcebergIdentityLookup;
-import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner;
-import io.stowage.cli.night.NightPlan;
-import io.stowage.cli.night.RerunRequest;
-import io.stowage.cli.night.RetryingJobSubmitter;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.sql.SQLException;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.stream.Stream;
@@ -86,8 +76,8 @@ final class NightWatchesTest {
     assertThat(run(night).succeeded()).doesNotContain("rerun");
     deliver("in/a.csv", 6);
 
-    assertStale(run(night), "goes on to replace");
-    assertThat(keysOf("r")).containsExactly("5");
+    run(night).succeeded();
+    assertThat(keysOf("r")).containsExactly("6");
   }
 
   @Test
@@ -137,12 +127,14 @@ final class NightWatchesTest {
       CREATE TABLE r AS TABLE source; ALTER TABLE source RENAME TO done | done
       ALTER TABLE source RENAME TO busy; CREATE TABLE r AS TABLE busy; ALTER TABLE busy RENAME TO source | source
       """)
-  void aSourceIsFollowedToTheNameThatTheNightGivesIt(String night, String name) throws Exception {
+  void anEditOfWhatTheNightHasRenamedComesAfterTheNight(String night, String name)
+      throws Exception {
     run(night).succeeded();
     assertThat(run(night).succeeded()).doesNotContain("rerun");
     cluster.execute("UPDATE %s SET k = 2".formatted(name));
 
-    assertStale(run(night), "has changed " + name);
+    run(night).succeeded();
+    assertThat(keysOf(name)).containsExactly("2");
     assertThat(keysOf("r")).containsExactly("1");
   }
 
@@ -168,15 +160,13 @@ final class NightWatchesTest {
         AUDIT + "; CREATE TABLE later AS SELECT 1",
         "INSERT INTO log SELECT row_count FROM system.tables WHERE name = 'shares'"
       })
-  void orIsStaleWhileThoseAreMended(String audit) throws Exception {
+  void andIsMendedWithThem(String audit) throws Exception {
     cluster.execute("CREATE TABLE log (k bigint)");
     run(SHARES + audit).succeeded();
     cluster.execute("INSERT INTO source VALUES (2)");
 
-    for (int again = 0; again < 2; again++) {
-      assertStale(run(SHARES + audit), "system tables");
-      assertThat(keysOf("shares")).containsExactly("100", "50");
-    }
+    run(SHARES + audit).succeeded();
+    assertThat(keysOf(audit.contains("log") ? "log" : "r")).containsExactly("2");
   }
 
   @Test
@@ -200,28 +190,18 @@ final class NightWatchesTest {
         """
         CREATE TABLE slow AS SELECT k, (SELECT max(md5(g::text)) FROM generate_series(1, 10000000) g) FROM source;
         CREATE TABLE r AS SELECT k FROM slow""";
-    var coordinators = new CoordinatorConnector(List.of(URI.create(cluster.url())));
-    var request = new RerunRequest(FileOrder.GIVEN, List.of(), true);
-    var slow =
-        JobFileParser.parse("night.sql", folder.toRealPath() + "/night.sql", night).subList(0, 1);
-    try (var submitter = new RetryingJobSubmitter(coordinators, Duration.ZERO);
-        var thread = Executors.newSingleThreadExecutor()) {
-      var plan =
-          NightPlan.of(
-              "monday", true, slow, request, new IcebergIdentityLookup(coordinators), submitter);
-      var first = thread.submit(() -> new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan));
+    try (var thread = Executors.newSingleThreadExecutor()) {
+      var first = thread.submit(() -> CommandTestbed.runNight(cluster.url(), night, _ -> {}));
       String begun = "SELECT id FROM system.jobs WHERE target = 'slow' AND running_ms > 0";
       while (!first.isDone() && cluster.column(begun).isEmpty()) {
         Thread.sleep(10);
       }
       cluster.execute("UPDATE source SET k = 2");
 
-      ExternalProcessRun second = run(night);
-      if (second.exit() != 0) {
-        assertStale(second, "source has changed since");
-        run(night).succeeded();
-      }
+      assertThat(CommandTestbed.runNight(cluster.url(), night, _ -> {}))
+          .allMatch(JobGraphRunner.JobEndState::isDone);
     }
+
     assertThat(keysOf("r")).containsExactly("2");
   }
 
@@ -241,37 +221,28 @@ final class NightWatchesTest {
   void onlyARerunByItsLineRemovesAnothersRows(String name) throws Exception {
     String night = "CREATE TABLE r AS TABLE source";
     run(night).succeeded();
-    cluster.execute("INSERT INTO r VALUES (99)");
+    cluster.execute("UPDATE r SET k = 99");
 
-    assertThat(run(night, "--rerun=" + name).failed()).contains("what others have written to r");
-    assertThat(keysOf("r")).containsExactly("1", "99");
+    assertThat(run(night, "--rerun=" + name).failed()).contains("somebody else has edited r");
+    assertThat(keysOf("r")).containsExactly("99");
     run(night, "--rerun=night.sql:1").succeeded();
     assertThat(keysOf("r")).containsExactly("1");
   }
 
   @Test
   void theNightOfADroppedSuperuserIsNotThatOfHerNamesake() throws Exception {
-    var ann = new CoordinatorConnector(List.of(URI.create(cluster.url().replace("admin", "ann"))));
-    var jobs = JobFileParser.parse("f", "/f", "INSERT INTO public.source VALUES (2)");
-    var request = new RerunRequest(FileOrder.GIVEN, List.of(), true);
-    String create = "CREATE USER ann SUPERUSER PASSWORD 'secret'";
-    cluster.execute(create);
-    try (var submitter = new RetryingJobSubmitter(ann, Duration.ZERO)) {
-      var plan =
-          NightPlan.of("monday", true, jobs, request, new IcebergIdentityLookup(ann), submitter);
-      assertThat(new JobGraphRunner(submitter, 1, true, _ -> {}).run(plan))
+    for (int user = 0; user < 2; user++) {
+      cluster.execute("CREATE USER ann SUPERUSER PASSWORD 'secret'");
+      assertThat(
+              CommandTestbed.runNight(
+                  cluster.url().replace("admin", "ann"),
+                  "INSERT INTO public.source VALUES (2)",
+                  _ -> {}))
           .containsExactly(JobGraphRunner.JobEndState.DONE);
+      cluster.execute("DROP USER ann");
     }
-    cluster.execute("DROP USER ann");
-    cluster.execute(create);
 
-    try (var submitter = new RetryingJobSubmitter(ann, Duration.ZERO)) {
-      assertThatThrownBy(
-              () ->
-                  NightPlan.of(
-                      "monday", true, jobs, request, new IcebergIdentityLookup(ann), submitter))
-          .hasMessageContaining("an earlier user");
-    }
+    assertThat(keysOf("source")).containsExactly("1", "2", "2");
   }
 
   private ExternalProcessRun run(String night, String... options) throws IOException {

@@ -76,8 +76,15 @@ final class NightsInTurnTest {
       deliver(1, 1000);
     }
 
-    assertStale(backfill(1, text), "after (this one's|its) turn");
-    assertThat(totals()).containsExactly(10, 30);
+    if (text.contains("lake")) {
+      assertStale(backfill(1, text), "cannot be undone");
+      assertThat(totals()).containsExactly(10, 30);
+    } else {
+      backfill(1, text).succeeded();
+      int first = text.startsWith(LOAD) ? 2000 : 20;
+      assertThat(totals()).containsExactly(first, first + 40);
+      assertThat(backfill(1, text).succeeded()).doesNotContain("rerun");
+    }
   }
 
   @ParameterizedTest
@@ -122,7 +129,7 @@ final class NightsInTurnTest {
     night(2, text).succeeded();
     deliver(1, 1000);
     night(1, text).succeeded();
-
+    night(2, text).succeeded();
     assertThat(cluster.column("TABLE latest")).containsExactly("1020");
   }
 
@@ -132,9 +139,8 @@ final class NightsInTurnTest {
         LOAD + "CREATE OR REPLACE TABLE latest AS SELECT '${DAY} ' || sum(kg) AS kg FROM loads";
     backfill(1, text).succeeded();
     deliver(1, 1000);
-    assertStale(
-        run(text, Stream.of("--night=january", "--backfill=DAY=2027-01-01..2027-01-01")),
-        "after this one's turn");
+    run(text, Stream.of("--night=january", "--backfill=DAY=2027-01-01..2027-01-01")).succeeded();
+    assertThat(cluster.column("TABLE latest")).containsExactly("2027-01-02 30");
 
     backfill(1, text).succeeded();
     assertThat(cluster.column("TABLE latest")).containsExactly("2027-01-02 1020");
@@ -165,7 +171,10 @@ final class NightsInTurnTest {
     }
     deliver(1, 1000);
 
-    assertStale(night(1, work), "after this one's turn");
+    night(1, work).succeeded();
+    report(1).succeeded();
+    assertThat(cluster.column("SELECT kg FROM totals WHERE day = '2027-01-01'"))
+        .containsExactly("1000");
   }
 
   @ParameterizedTest
@@ -176,34 +185,32 @@ final class NightsInTurnTest {
             + SO_FAR,
         LOAD + SO_FAR + "; INSERT INTO plain SELECT DATE '${DAY}', count(*) FROM system.tables"
       })
-  void aStaleReaderOfSystemTablesStopsNoJobAndNoDate(String text) throws Exception {
+  void aReaderOfSystemTablesStopsNoJobAndNoDate(String text) throws Exception {
     backfill(1, text).succeeded();
     deliver(1, 1000);
 
-    assertStale(backfill(1, text), "system tables");
+    backfill(1, text).succeeded();
     assertThat(totals()).containsExactly(1000, 1020);
   }
 
   @Test
-  void aDateThatIsAddedInFrontIsCheckedToo() throws Exception {
+  void aDateThatIsAddedInFrontSeesNoLaterOne() throws Exception {
     backfill(2, LOAD + TOTAL + "loads").succeeded();
-    assertStale(backfill(1, LOAD + TOTAL + "loads"), "after this one's turn");
-    assertThat(totals()).containsExactly(20);
-
-    backfill(1, LOAD + SO_FAR).succeeded();
+    backfill(1, LOAD + TOTAL + "loads").succeeded();
     assertThat(totals()).containsExactly(10, 30);
   }
 
   @Test
-  void aSubpartitionThatALaterDateHasDroppedIsMissed() throws Exception {
+  void aSubpartitionThatALaterDateHasDroppedIsSeenAgain() throws Exception {
     cluster.execute("INSERT INTO loads VALUES ('2026-01-02', 5)");
     String text = "ALTER TABLE loads DROP SUBPARTITION ('2026-01-0${N}');\n" + LOAD + SO_FAR;
     night(1, text).succeeded();
     night(2, text).succeeded();
     deliver(1, 1000);
 
-    assertStale(night(1, text), "after this one's turn");
-    assertThat(totals()).containsExactly(15, 30);
+    night(1, text).succeeded();
+    assertThat(totals()).containsExactly(30, 1005);
+    assertThat(cluster.column("SELECT kg FROM loads")).containsExactly("1000", "20");
   }
 
   @Test
@@ -213,12 +220,11 @@ final class NightsInTurnTest {
     night(2, LOAD + TOTAL + "loads").succeeded();
     deliver(1, 10);
 
-    assertStale(night(1, LOAD + TOTAL + "loads"), "after this one's turn");
-    assertThat(totals()).containsExactly(20);
-    night(1, LOAD + TOTAL + "loads", "--rerun=day.sql:2").succeeded();
-    assertThat(totals()).containsExactly(20, 30);
+    night(1, LOAD + TOTAL + "loads").succeeded();
+    assertThat(totals()).containsExactly(10, 20);
+
     night(2, LOAD + TOTAL + "loads").succeeded();
-    assertThat(totals()).containsExactly(30, 30);
+    assertThat(totals()).containsExactly(10, 30);
   }
 
   @ParameterizedTest
@@ -237,7 +243,8 @@ final class NightsInTurnTest {
     deliver(1, 10);
     night(1, text).succeeded();
 
-    assertThat(night(2, text).succeeded()).doesNotContain("rerun");
+    assertThat(totals()).containsExactly(10, 20);
+    night(2, text).succeeded();
     assertThat(totals()).containsExactly(10, 20);
   }
 
@@ -257,7 +264,7 @@ final class NightsInTurnTest {
     night(1, text).succeeded();
     cluster.execute(delivery.formatted(20));
 
-    assertStale(night(1, text), "others have written since");
+    assertStale(night(1, text), "has edited loads");
     assertThat(totals()).containsExactly(10);
 
     cluster.execute(preparation);
@@ -283,7 +290,7 @@ final class NightsInTurnTest {
     night(1, text).succeeded();
     cluster.stowage("run", Files.writeString(folder.resolve("other.sql"), delivery)).succeeded();
 
-    assertStale(night(1, text), "would read loads");
+    assertStale(night(1, text), "has edited loads");
     assertThat(totals()).containsExactly(10);
   }
 
@@ -314,24 +321,24 @@ final class NightsInTurnTest {
         DROP + "INSERT INTO loads " + ROWS + "; UPDATE loads SET day = day + 7",
         "ALTER TABLE loads REPLACE SUBPARTITION ('${DAY}') AS TABLE loads UNION ALL " + ROWS
       })
-  void butNotIfItsRowsAreElsewhereOrWouldBeReadAgain(String text) throws Exception {
+  void alsoIfItsRowsAreElsewhereOrWouldBeReadAgain(String text) throws Exception {
     night(1, text).succeeded();
     deliver(1, 1000);
 
-    assertStale(night(1, text), "twice");
-    assertThat(cluster.column("SELECT kg FROM loads")).containsExactly("10");
+    night(1, text).succeeded();
+    assertThat(cluster.column("SELECT kg FROM loads")).containsExactly("1000");
   }
 
   @Test
-  void norIfItWouldDropAnothersRows() throws Exception {
+  void andItKeepsAnothersRows() throws Exception {
     String text = DROP + "INSERT INTO loads " + ROWS;
     night(1, text).succeeded();
     String append = "INSERT INTO loads VALUES ('2027-01-01', 99)";
     cluster.stowage("run", Files.writeString(folder.resolve("other.sql"), append)).succeeded();
     deliver(1, 1000);
 
-    assertStale(night(1, text), "what others have written");
-    assertThat(cluster.column("SELECT kg FROM loads")).containsExactly("10", "99");
+    night(1, text).succeeded();
+    assertThat(cluster.column("SELECT kg FROM loads")).containsExactly("1000", "99");
   }
 
   private ExternalProcessRun backfill(int first, String text) throws IOException {

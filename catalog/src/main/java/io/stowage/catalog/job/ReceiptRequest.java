@@ -15,8 +15,7 @@ import java.util.Optional;
  * @param discardable the states whose rows the job may remove. The commit fails over any other.
  * @param label is kept for the sender, and has no {@code |}
  */
-public record ReceiptRequest(
-    List<String> discardable, UnseenSubpartitions unseen, String label, String night) {
+public record ReceiptRequest(List<String> discardable, String label, String night) {
   public static final String SETTING = "job_receipt";
 
   /** A setting that the coordinator adds, for {@link JobReceipt#extent}. */
@@ -28,10 +27,6 @@ public record ReceiptRequest(
   /** Stands for every state of every name. */
   public static final String ANY_STATE = "*";
 
-  public ReceiptRequest(List<String> discardable, String label, String night) {
-    this(discardable, UnseenSubpartitions.NONE, label, night);
-  }
-
   /** Stands for every state of one name. */
   public static String anyStateOf(String name) {
     return ANY_STATE + Hashing.murmur3_32_fixed().hashString(name, UTF_8);
@@ -42,14 +37,8 @@ public record ReceiptRequest(
     if (parts.size() < 3) {
       return Optional.empty();
     }
-    String limits = parts.get(0);
-    int mark = limits.indexOf("," + UnseenSubpartitions.MARK);
     return Optional.of(
-        new ReceiptRequest(
-            Splitter.on(',').splitToList(mark < 0 ? limits : limits.substring(0, mark)),
-            new UnseenSubpartitions(mark < 0 ? "" : limits.substring(mark + 1)),
-            parts.get(1),
-            parts.get(2)));
+        new ReceiptRequest(Splitter.on(',').splitToList(parts.get(0)), parts.get(1), parts.get(2)));
   }
 
   public static Optional<ReceiptRequest> of(JobSubmission job) {
@@ -77,8 +66,6 @@ public record ReceiptRequest(
 
   @Override
   public String toString() {
-    String limits =
-        String.join(",", discardable) + (unseen.text().isEmpty() ? "" : "," + unseen.text());
-    return String.join("|", limits, label, night);
+    return String.join("|", String.join(",", discardable), label, night);
   }
 }

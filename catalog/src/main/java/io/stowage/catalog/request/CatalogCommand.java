@@ -6,5 +6,6 @@ public sealed interface CatalogCommand<R> extends CatalogRequest<R>
         HistoryCatalogCommand,
         JobCatalogCommand,
         MembershipCatalogCommand,
+        NightCommand,
         ReplicaCatalogCommand,
         WorkspaceCommand {}

@@ -11,6 +11,8 @@ import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.job.TableUse;
+import io.stowage.catalog.nightrecord.NightCall;
+import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.CopyRoute;
 import io.stowage.catalog.reply.BackupSummary;
@@ -341,6 +343,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** The files of the kept version whose entry has this serial number, in one piece. */
   record ReadKeptManifest(long serial) implements CatalogQuery<Optional<TableManifest>> {}
+
+  /** Asks the record of nights, as one user. */
+  record ReadNights(UserIdentity user, NightCall call) implements CatalogQuery<NightReply> {}
 
   /** The backups that are kept, oldest first. */
   record ListBackups() implements CatalogQuery<List<BackupSummary>> {}

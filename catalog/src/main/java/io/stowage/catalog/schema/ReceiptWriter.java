@@ -90,10 +90,14 @@ public record ReceiptWriter(Namespace names) {
         .index()
         .newestFirst(id)
         .findFirst()
-        .map(HistoryEntry::lastRowChange)
-        // After a restore no job is known, and the time tells one restore from the next.
-        .map(change -> id + (change.jobId() == 0 ? "t" + change.at() : "." + change.jobId()))
+        .map(ReceiptWriter::stateOf)
         .orElseGet(() -> id + "v" + objects.definitions().of(key).definedAt());
+  }
+
+  /** After a restore no job is known, and the time tells one restore from the next. */
+  static String stateOf(HistoryEntry entry) {
+    HistoryEntry.RowChange change = entry.lastRowChange();
+    return entry.tableId() + (change.jobId() == 0 ? "t" + change.at() : "." + change.jobId());
   }
 
   /** Notes what an attempt has pinned. Until it commits, it counts as leaving its target alone. */

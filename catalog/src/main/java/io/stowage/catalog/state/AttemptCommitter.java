@@ -9,6 +9,7 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.CommitReply;
@@ -48,6 +49,7 @@ final class AttemptCommitter {
   private final WorkspaceRegistry workspaces;
   private final JobEnder ender;
   private final UserQuotaChecker quotas;
+  private final NightRecorder nights;
 
   AttemptCommitter(CatalogStores stores, JobEnder ender) {
     sequence = stores.sequence();
@@ -59,6 +61,7 @@ final class AttemptCommitter {
     workspaces = stores.workspaces();
     this.ender = ender;
     quotas = stores.quotas();
+    nights = stores.nights();
   }
 
   CommitReply commit(JobCatalogCommand.Commit command, CatalogTime now) {
@@ -156,6 +159,7 @@ final class AttemptCommitter {
                 .requireRoomFor(
                     job.submission().principal().currentName(), target, change, versions));
     JobRecord receipted = new ReceiptWriter(editor.names()).committing(job, name, change);
+    nights.beforeChange(receipted, name, change);
     var _ = sequence.next();
     nodes.fixPlacement();
     String key = editor.names().objects().keyForStoring(scopedName);

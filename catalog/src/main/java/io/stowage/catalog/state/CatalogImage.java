@@ -15,6 +15,7 @@ import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.TableHistory;
@@ -60,7 +61,7 @@ public final class CatalogImage {
           JobHistoryImage.EMPTY,
           Map.of(),
           HistoryImage.EMPTY,
-          new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of()));
+          new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of(), new PagedSortedMap()));
 
   private static final JobFailure FORGOTTEN_OUTCOME =
       new JobFailure(
@@ -108,11 +109,15 @@ public final class CatalogImage {
     }
   }
 
-  /** The names of all objects, the schemas, views and comments, and the sessions' workspaces. */
+  /**
+   * The names of all objects, the schemas, views and comments, the sessions' workspaces, and the
+   * nights.
+   */
   record SchemaImage(
       ObjectDirectory.Image directory,
       List<ObjectDefinition> definitions,
-      List<Workspace.WorkspaceImage> workspaces) {}
+      List<Workspace.WorkspaceImage> workspaces,
+      PagedSortedMap nights) {}
 
   final ImageHeader head;
   final List<JobRecord> unfinished;

@@ -93,6 +93,12 @@ final class CatalogImageFormat {
       out.writeMessageNoTag(
           ImagePart.newBuilder().setWorkspace(WORKSPACE.toMessage(workspace)).build());
     }
+    for (Iterator<byte[]> pages = image.schemas.nights().pages(); pages.hasNext(); ) {
+      out.writeMessageNoTag(
+          ImagePart.newBuilder()
+              .setNightPage(UnsafeByteOperations.unsafeWrap(pages.next()))
+              .build());
+    }
     out.flush();
   }
 
@@ -145,6 +151,7 @@ final class CatalogImageFormat {
     Map<String, TableVersionSet> versionSets = new TreeMap<>();
     var tables = new TableVersionSetFormat.Decoder();
     var pages = new PagedSortedMap.Loader();
+    var nights = new PagedSortedMap.Loader();
     HistoryImage.WorkerHoldings holdings = HistoryImage.EMPTY.holdings();
     long lastId = 0;
     Map<String, Long> ids = new TreeMap<>();
@@ -172,6 +179,7 @@ final class CatalogImageFormat {
               versionSet);
         }
         case HISTORY_PAGE -> pages.add(part.getHistoryPage().toByteArray());
+        case NIGHT_PAGE -> nights.add(part.getNightPage().toByteArray());
         case HOLDINGS -> holdings = HOLDINGS.fromMessage(part.getHoldings());
         case DIRECTORY -> {
           lastId = part.getDirectory().getLastId();
@@ -184,7 +192,7 @@ final class CatalogImageFormat {
     }
     var schemas =
         new CatalogImage.SchemaImage(
-            new ObjectDirectory.Image(lastId, ids), definitions, workspaces);
+            new ObjectDirectory.Image(lastId, ids), definitions, workspaces, nights.build());
     return new CatalogImage(
         head.withGrants(grants),
         jobs,

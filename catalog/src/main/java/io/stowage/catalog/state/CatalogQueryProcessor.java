@@ -7,6 +7,8 @@ import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.night.NightCallProcessor;
+import io.stowage.catalog.night.NightStore;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.HistoryPage;
@@ -78,6 +80,7 @@ final class CatalogQueryProcessor {
   private final AttemptRegistry attempts;
   private final ReplicaTracker replicas;
   private final MaintenanceSearches searches;
+  private final NightStore nights;
   private final Supplier<Optional<CatalogOrigin>> origin;
 
   CatalogQueryProcessor(
@@ -97,6 +100,7 @@ final class CatalogQueryProcessor {
     this.attempts = attempts;
     this.replicas = replicas;
     this.searches = searches;
+    nights = stores.nights().store();
   }
 
   Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {
@@ -165,6 +169,8 @@ final class CatalogQueryProcessor {
                   .find(table, nodes.topology()));
       case CatalogQuery.ReadObjectState(String name) ->
           ready(new ReceiptWriter(names).stateOf(name));
+      case CatalogQuery.ReadNights read ->
+          new NightCallProcessor(nights, workspaces, read.user()).prepare(read.call());
       case CatalogQuery.ReadJob(long id) -> jobStore.show(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);

@@ -2,6 +2,9 @@ package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.night.NightCallProcessor;
+import io.stowage.catalog.night.NightRecorder;
+import io.stowage.catalog.night.NightStore;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
@@ -15,6 +18,7 @@ import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.HistoryCatalogCommand;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.NightCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.RestoreCatalogCommand;
 import io.stowage.catalog.request.SessionQuery;
@@ -41,6 +45,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -70,6 +75,7 @@ public final class CatalogState {
   private final GarbageHintLog garbageHints;
   private final CommandProposer proposer;
   private final ClusterRestorer restorer;
+  private final NightStore nights;
 
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
@@ -115,16 +121,27 @@ public final class CatalogState {
             nodes::clusterVersion,
             new TrackingByName());
     var privateWrites = new PrivateWriteLog(image.head.privateWrites());
+    nights = new NightStore(image.schemas.nights());
     workspaces =
         new WorkspaceRegistry(
-            image.schemas.workspaces(), objects, nodes::isAlive, privateWrites::noteClosed);
+            image.schemas.workspaces(),
+            objects,
+            nodes::isAlive,
+            ((LongConsumer) privateWrites::noteClosed).andThen(nights::noteClosed));
     accessControl.locations().restore(image.head.locations());
     jobStore =
         new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
     stagedFiles = new StagedFileStore(image.stagedFiles);
     var stores =
         new CatalogStores(
-            sequence, nodes, objects, workspaces, jobStore, stagedFiles, garbageHints);
+            sequence,
+            nodes,
+            objects,
+            workspaces,
+            jobStore,
+            stagedFiles,
+            garbageHints,
+            new NightRecorder(nights, workspaces));
     attempts = new AttemptRegistry(stores);
     ender = new JobEnder(stores, attempts);
     takeovers = new JobTakeovers(stores, attempts, ender);
@@ -172,7 +189,10 @@ public final class CatalogState {
         tables.allVersionSets(),
         tables.historyImage(),
         new CatalogImage.SchemaImage(
-            directory.image(), List.copyOf(definitions.all().values()), workspaces.image()));
+            directory.image(),
+            List.copyOf(definitions.all().values()),
+            workspaces.image(),
+            nights.image()));
   }
 
   /**
@@ -263,6 +283,13 @@ public final class CatalogState {
           case HistoryCatalogCommand.EvictHistory limits ->
               objects.history().retention().evict(limits, now);
           case WorkspaceCommand workspace -> workspaces.apply(workspace);
+          case NightCommand night ->
+              new NightCallProcessor(nights, workspaces, night.user())
+                  .apply(
+                      night.call(),
+                      night.scope(),
+                      (which, reason) -> ender.cancelAll(which, reason, now),
+                      now);
         };
     if (founds && nodes.clusterVersion() >= SoftwareRelease.USER_SCHEMAS_VERSION) {
       accessControl.closeToPublic();

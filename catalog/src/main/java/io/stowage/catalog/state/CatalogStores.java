@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
+import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -14,7 +15,8 @@ record CatalogStores(
     WorkspaceRegistry workspaces,
     JobRecordStore jobStore,
     StagedFileStore stagedFiles,
-    GarbageHintLog garbageHints) {
+    GarbageHintLog garbageHints,
+    NightRecorder nights) {
   ObjectDirectory directory() {
     return objects.directory();
   }

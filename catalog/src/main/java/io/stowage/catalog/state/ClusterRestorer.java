@@ -136,6 +136,7 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
           .adopt(image.history, image.head.lastJob(), image.head.privateWrites().keySet());
       stores.objects().history().adoptRowChanges(image.tableHistory, image.lineages.keySet());
     }
+    stores.nights().store().adopt(image.schemas.nights());
     stores.objects().history().begin(now);
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
     finish.url().ifPresent(url -> noteCopies(image, url, restore, now));

@@ -7,6 +7,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.WriterHold;
+import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ReceiptWriter;
@@ -38,6 +39,7 @@ final class JobCommandProcessor {
   private final AttemptStarter starter;
   private final JobTakeovers takeovers;
   private final VersionFiveKeys oldKeys;
+  private final NightRecorder nights;
 
   JobCommandProcessor(
       CatalogStores stores,
@@ -54,6 +56,7 @@ final class JobCommandProcessor {
     this.ender = ender;
     this.starter = starter;
     this.takeovers = takeovers;
+    nights = stores.nights();
     oldKeys = new VersionFiveKeys(workspaces, jobStore);
     committer = new AttemptCommitter(stores, ender);
     intake = new JobIntake(stores, ender, starter, committer);
@@ -138,6 +141,7 @@ final class JobCommandProcessor {
             nodes.clusterVersion() >= SoftwareRelease.RECORDED_EXPORTS_VERSION
                 ? new ReceiptWriter(workspaces.namespaceOf(job.submission())).exporting(started)
                 : started);
+        nights.noteExporting(jobStore.get(job.id()));
       }
     }
     return jobStore.get(job.id());

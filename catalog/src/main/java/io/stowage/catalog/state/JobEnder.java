@@ -9,6 +9,7 @@ import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.replay.UnrecordedPublications;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.schema.ReceiptWriter;
@@ -20,6 +21,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Records the outcomes of jobs, and frees what they held. */
 final class JobEnder {
@@ -29,6 +31,7 @@ final class JobEnder {
   private final WorkspaceRegistry workspaces;
   private final AttemptRegistry attempts;
   private final VersionFiveKeys oldKeys;
+  private final NightRecorder nights;
 
   JobEnder(CatalogStores stores, AttemptRegistry attempts) {
     nodes = stores.nodes();
@@ -36,6 +39,7 @@ final class JobEnder {
     jobStore = stores.jobStore();
     workspaces = stores.workspaces();
     this.attempts = attempts;
+    nights = stores.nights();
     oldKeys = new VersionFiveKeys(workspaces, jobStore);
   }
 
@@ -61,9 +65,9 @@ final class JobEnder {
         state == JobState.DONE && job.receipt().isPresent()
             ? new ReceiptWriter(workspaces.namespaceOf(job.submission())).published(job)
             : job;
-    JobRecord ended =
-        jobStore.end(
-            receipted.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
+    JobRecord settled = receipted.endedWith(new JobOutcome(state, now.millis(), failure, metrics));
+    nights.noteEnded(settled, now);
+    JobRecord ended = jobStore.end(settled, now);
     if (state == JobState.DONE) {
       oldKeys.noteDone(job.submission());
       keepResults(job, job.submission().fingerprint().replies().results(), now);
@@ -74,6 +78,18 @@ final class JobEnder {
           .ifPresent(target -> releaseTarget(job, target));
     }
     return ended;
+  }
+
+  /**
+   * Ends the unfinished jobs that pass a test so that their keys are free again, and says whether
+   * all of them have ended.
+   */
+  boolean cancelAll(Predicate<JobRecord> which, JobFailure reason, CatalogTime now) {
+    return jobStore.unfinished().stream().filter(which).toList().stream()
+        .map(job -> endFromAfar(job, JobState.REFUSED, reason, JobMetrics.NONE, now))
+        .toList()
+        .stream()
+        .allMatch(JobRecord::ended);
   }
 
   /** Ends a job for anyone but its owner, unless it is publishing outside the cluster. */

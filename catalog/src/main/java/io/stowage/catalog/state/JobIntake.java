@@ -11,6 +11,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.reply.BeginReply;
@@ -50,6 +51,7 @@ final class JobIntake {
   private final AttemptStarter starter;
   private final AttemptCommitter commits;
   private final UserQuotaChecker quotas;
+  private final NightRecorder nights;
   private final KeyClaims claims;
   private final VersionFiveKeys oldKeys;
 
@@ -63,6 +65,7 @@ final class JobIntake {
     this.starter = starter;
     this.commits = commits;
     quotas = stores.quotas();
+    nights = stores.nights();
     claims = new KeyClaims(jobStore, workspaces, nodes, this::recordHeldFailures);
     oldKeys = new VersionFiveKeys(workspaces, jobStore);
   }
@@ -238,7 +241,9 @@ final class JobIntake {
 
   private void runSchemaCommand(JobRecord job, SchemaCommand command) {
     Namespace names = workspaces.namespaceOf(job.submission());
-    jobStore.update(new ReceiptWriter(names).executing(job, command));
+    JobRecord receipted = new ReceiptWriter(names).executing(job, command);
+    jobStore.update(receipted);
+    nights.beforeCommand(receipted, command);
     new SchemaCommandExecutor(names, job.submission().principal(), quotas::requireRoomToShare)
         .execute(command);
   }
@@ -335,7 +340,8 @@ final class JobIntake {
             .flatMap(
                 _ ->
                     quotas.refusalOfKey(
-                        user, submission.fingerprint(), workspaces.memory().capacity()));
+                        user, submission.fingerprint(), workspaces.memory().capacity()))
+            .or(() -> nights.admit(job, now));
     return refusal.isPresent()
         ? ender.end(job, JobState.REFUSED, refusal, JobMetrics.NONE, now)
         : job;

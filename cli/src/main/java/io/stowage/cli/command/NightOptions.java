@@ -82,8 +82,8 @@ final class NightOptions {
   /** One date of a backfill. */
   record BackfillDay(String parameter, String date) {}
 
-  RerunRequest request(List<String> laterNights) {
-    return new RerunRequest(order(), forced, !ignoresChanges, laterNights);
+  RerunRequest request() {
+    return new RerunRequest(order(), forced, !ignoresChanges);
   }
 
   /** Empty without {@code --backfill}. */

@@ -2,12 +2,9 @@ package io.stowage.cli.command;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.stowage.cli.night.IcebergIdentityLookup;
 import io.stowage.cli.night.JobFileParser;
-import io.stowage.cli.night.JobGraphRunner;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
-import io.stowage.cli.night.NightPlan;
-import io.stowage.cli.night.RerunRequest;
+import io.stowage.cli.night.NightRun;
 import io.stowage.cli.night.RetryingJobSubmitter;
 import io.stowage.cli.night.ScriptJob;
 import io.stowage.cli.night.ScriptParameters;
@@ -20,13 +17,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -73,8 +66,6 @@ public final class RunJobFilesCommand extends CliSubcommand {
 
   @Mixin ProgressOption progressOption;
 
-  private boolean hasPassedOverStaleJob;
-
   @Override
   public Integer call() throws IOException, SQLException {
     require(concurrency > 0, "The concurrency must be positive.");
@@ -89,16 +80,22 @@ public final class RunJobFilesCommand extends CliSubcommand {
     List<NightOptions.BackfillDay> days = options.days();
     // A mistake in the files is reported without a cluster.
     List<ScriptJob> first = jobsIn(texts, days.stream().findFirst());
-    if (days.isEmpty()) {
-      return runNight(name, first, List.of()) && !hasPassedOverStaleJob
-          ? OK
-          : CommandLine.ExitCode.SOFTWARE;
+    try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
+      options.applyTo(submitter);
+      if (!days.isEmpty()) {
+        return backfill(texts, days, submitter);
+      }
+      return runNight(name, first, submitter) ? OK : CommandLine.ExitCode.SOFTWARE;
     }
-    List<String> nights = days.stream().map(day -> name + "@" + day.date()).toList();
-    for (int at = 0; at < days.size(); at++) {
-      NightOptions.BackfillDay day = days.get(at);
-      if (!runNight(
-          nights.get(at), jobsIn(texts, Optional.of(day)), nights.subList(at + 1, nights.size()))) {
+  }
+
+  private int backfill(
+      Map<Path, String> texts,
+      List<NightOptions.BackfillDay> days,
+      RetryingJobSubmitter submitter) {
+
+    for (NightOptions.BackfillDay day : days) {
+      if (!runNight(name + "@" + day.date(), jobsIn(texts, Optional.of(day)), submitter)) {
         out()
             .printf(
                 "The backfill has stopped at %s. To go on, run it again with --night %s%n",
@@ -106,7 +103,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
         return CommandLine.ExitCode.SOFTWARE;
       }
     }
-    return hasPassedOverStaleJob ? CommandLine.ExitCode.SOFTWARE : OK;
+    return OK;
   }
 
   private boolean isNamed() {
@@ -134,72 +131,35 @@ public final class RunJobFilesCommand extends CliSubcommand {
     return jobs;
   }
 
-  /** Returns whether all its jobs are done, or stale and passed over. */
-  private boolean runNight(String night, List<ScriptJob> jobs, List<String> laterNights)
-      throws IOException, SQLException {
-    try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
-      options.applyTo(submitter);
-      NightPlan plan =
-          NightPlan.of(
-              night,
-              isNamed(),
-              jobs,
-              options.request(laterNights),
-              new IcebergIdentityLookup(target.coordinators()),
-              submitter);
-      plan.turnedFiles().forEach(out()::println);
+  /** Returns whether all its jobs are done. */
+  private boolean runNight(String night, List<ScriptJob> jobs, RetryingJobSubmitter submitter) {
+    List<JobEndState> endings;
+    try (ProgressLine bar = progressOption.line(spec)) {
+      var run =
+          new NightRun(night, jobs, options.request(), concurrency, submitter, outputAbove(bar));
       if (options.dryRun) {
-        plan.jobs().forEach(this::announce);
-        out()
-            .printf(
-                "%d of %d jobs would run as %s%n",
-                plan.jobs().stream().filter(NightPlan.PlannedNightJob::runs).count(),
-                jobs.size(),
-                night);
+        run.rehearse();
         return true;
       }
-      out().printf("Running %d jobs as %s%n", jobs.size(), night);
-      boolean isDone = carryOut(plan, submitter);
-      if (isDone && plan.hasReruns() && !isSettled(night, jobs)) {
-        out()
-            .println(
-                "Another run of this night came in between, so some jobs ran too early. Run it again, without --rerun.");
-        return false;
-      }
-      return isDone;
+      endings = run.run();
     }
-  }
-
-  /** Another run may have used a job's key before this one had made the job's inputs anew. */
-  private boolean isSettled(String night, List<ScriptJob> jobs) throws IOException, SQLException {
-    try (var cluster = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
-      return NightPlan.of(
-              night,
-              true,
-              jobs,
-              new RerunRequest(options.order(), List.of(), false),
-              new IcebergIdentityLookup(target.coordinators()),
-              cluster)
-          .isSettled();
-    }
-  }
-
-  private boolean carryOut(NightPlan plan, RetryingJobSubmitter submitter) {
-    plan.jobs().stream()
-        .filter(job -> job.action() == NightPlan.JobAction.RERUN)
-        .forEach(this::announce);
-    List<JobEndState> endings = run(plan, submitter);
     summarize(HashMultiset.create(endings));
-    hasPassedOverStaleJob |= plan.jobs().stream().anyMatch(NightPlan.PlannedNightJob::isPassedOver);
-    return IntStream.range(0, endings.size())
-        .allMatch(job -> endings.get(job).isDone() || plan.jobs().get(job).isPassedOver());
+    return endings.stream().allMatch(JobEndState::isDone);
   }
 
-  private void announce(NightPlan.PlannedNightJob job) {
-    out()
-        .printf(
-            "%s %s: %s%n",
-            job.action().name().toLowerCase(Locale.ROOT), job.step().job().title(), job.reason());
+  private NightRun.NightOutput outputAbove(ProgressLine bar) {
+    return new NightRun.NightOutput() {
+      @Override
+      public void say(String line) {
+        bar.printAbove(out(), line);
+      }
+
+      @Override
+      public void ended(String line, int count, int total) {
+        say(line);
+        bar.show(100 * count / total, "%,d of %,d jobs have ended".formatted(count, total));
+      }
+    };
   }
 
   private void summarize(Multiset<JobEndState> endings) {
@@ -233,28 +193,6 @@ public final class RunJobFilesCommand extends CliSubcommand {
       return file.toRealPath();
     } catch (IOException _) {
       return file.toAbsolutePath().normalize();
-    }
-  }
-
-  private List<JobEndState> run(NightPlan plan, RetryingJobSubmitter submitter) {
-    List<NightPlan.PlannedNightJob> jobs = plan.jobs();
-    AtomicInteger ended = new AtomicInteger();
-    try (ProgressLine bar = progressOption.line(spec)) {
-      IntConsumer show =
-          count ->
-              bar.show(
-                  100 * count / Math.max(1, jobs.size()),
-                  "%,d of %,d jobs have ended".formatted(count, jobs.size()));
-      show.accept(0);
-      return new JobGraphRunner(
-              submitter,
-              concurrency,
-              isNamed(),
-              line -> {
-                bar.printAbove(out(), line);
-                show.accept(ended.incrementAndGet());
-              })
-          .run(plan);
     }
   }
 }

@@ -13,14 +13,9 @@ import java.util.TreeMap;
  * @param searchPath that of a new session
  * @param viewInputs the tables and views that each of the cluster's views and functions reads
  * @param views those of them that are not materialized
- * @param existing the tables, views, functions and schemas that the user can see
  */
 public record ClusterNames(
-    String user,
-    String searchPath,
-    Multimap<String, String> viewInputs,
-    Set<String> views,
-    Set<String> existing) {
+    String user, String searchPath, Multimap<String, String> viewInputs, Set<String> views) {
   private static final String SEARCH_PATH = "search_path";
 
   /** The path under which a job starts. */
@@ -54,6 +49,7 @@ public record ClusterNames(
     }
     values.keySet().removeIf(name -> !name.equals("timezone") && !name.contains("."));
     values.remove("timezone", "UTC");
-    return ExternalInputs.digestOf(ObjectNames.schemasOfPath(searchPathOf(job)) + " " + values);
+    return Long.toHexString(
+        InputListing.hashOf(ObjectNames.schemasOfPath(searchPathOf(job)) + " " + values));
   }
 }

@@ -1,9 +1,5 @@
 package io.stowage.cli.night;
 
-import com.google.common.collect.HashMultimap;
-import com.google.common.collect.SetMultimap;
-import io.stowage.catalog.job.JobReceipt;
-import io.stowage.coordinator.external.NightListing;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
@@ -40,18 +36,12 @@ final class ExternalFileOrder {
   private final Map<Integer, List<String>> urls = new TreeMap<>();
   private final Map<Integer, List<String>> targets = new TreeMap<>();
 
-  /** For each job, the {@link NightListing#markOf marks} of its target's spellings. */
-  private final SetMultimap<Integer, String> marks = HashMultimap.create();
-
   ExternalFileOrder(List<ScriptJob> jobs) {
     for (int job = 0; job < jobs.size(); job++) {
       for (SqlStatement statement : jobs.get(job).statements()) {
         if (StatementEffect.withoutExplain(statement) instanceof SqlStatement.CopyToLocation copy) {
           List<String> spellings = spellingsOf(copy.url());
           targets.computeIfAbsent(job, _ -> new ArrayList<>()).addAll(spellings);
-          for (String url : spellings) {
-            marks.put(job, NightListing.markOf(url, copy.isSingleFile()));
-          }
         }
       }
     }
@@ -72,34 +62,6 @@ final class ExternalFileOrder {
   /** The earlier jobs that read files which this one may replace. */
   Stream<Integer> follows(int job) {
     return before(job).filter(other -> writesFor(job, other) && !writesFor(other, job));
-  }
-
-  /**
-   * The jobs, from this one on, that may write files which a call of {@code read_csv} or its like
-   * reads, by the marks of their targets. Only a listing tells which do.
-   */
-  SetMultimap<String, Integer> overwritersOf(int job, String call) {
-    List<String> read = urlsIn(call);
-    SetMultimap<String, Integer> writers = HashMultimap.create();
-    targets.keySet().stream()
-        .filter(other -> other >= job && writesAny(other, read))
-        .forEach(other -> marks.get(other).forEach(mark -> writers.put(mark, other)));
-    return writers;
-  }
-
-  /** The marks of an export, as receipts name it, if a call may read it. */
-  static List<String> marksOf(String export, String call) {
-    List<String> spellings =
-        spellingsOf(export.substring(JobReceipt.EXPORT.length()).replaceFirst("/$", ""));
-    return overlap(spellings, urlsIn(call))
-        ? spellings.stream().map(url -> NightListing.markOf(url, !export.endsWith("/"))).toList()
-        : List.of();
-  }
-
-  /** Whether a call may name a URL's files by way of a link, or without the link that that has. */
-  static boolean maySpellOtherwise(String url, String call) {
-    return Stream.concat(Stream.of(url), urlsIn(call).stream())
-        .anyMatch(each -> spellingsOf(each).stream().distinct().count() > 1);
   }
 
   private Stream<Integer> before(int job) {
@@ -144,7 +106,7 @@ final class ExternalFileOrder {
                     || !(tokens.get(at + 3).is(",") || tokens.get(at + 3).is(")")));
   }
 
-  private static List<String> spellingsOf(String text) {
+  static List<String> spellingsOf(String text) {
     return canonical(text).filter(url -> url.length() <= LONGEST_URL).stream()
         .flatMap(url -> Stream.concat(Stream.of(url), withoutLinks(url).stream()))
         .toList();

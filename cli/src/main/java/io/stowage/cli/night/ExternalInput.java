@@ -1,24 +1,135 @@
 package io.stowage.cli.night;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Splitter;
+import com.google.common.collect.Lists;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.cli.client.SqlQuoting;
+import io.stowage.coordinator.external.ExternalTable;
+import io.stowage.coordinator.external.NightListing;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.SqlStatement;
+import java.net.URLDecoder;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Files or an Iceberg table that a job reads.
  *
  * @param call what stands for it in a FROM clause
- * @param settings the SETs and RESETs before it in its job's transaction, without their LOCAL
- * @param marks stand for what the night may go on to write of it: the targets of COPYs, or the
- *     Iceberg table itself
+ * @param settings the SETs and RESETs before it, without their LOCAL
  */
-record ExternalInput(
-    String call,
-    Optional<IcebergTableReference> iceberg,
-    List<String> settings,
-    Set<String> marks) {
-  ExternalInput withMarks(Set<String> written) {
-    return new ExternalInput(call, iceberg, settings, written);
+record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<String> settings) {
+  /** The name of a column may be among them. */
+  static List<ExternalInput> allOf(ScriptJob job) {
+    List<ExternalInput> inputs = new ArrayList<>();
+    List<String> settings = new ArrayList<>(Lists.transform(job.settings(), SqlStatement::text));
+    for (SqlStatement statement : job.statements()) {
+      List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
+      List<String> before = List.copyOf(settings);
+      for (int at = 0; at + 1 < tokens.size(); at++) {
+        String function = tokens.get(at).value();
+        if (ExternalTableName.FUNCTIONS.contains(function) && tokens.get(at + 1).is("(")) {
+          String call =
+              statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end());
+          inputs.add(
+              new ExternalInput(
+                  call,
+                  IcebergTableReference.allIn(call).stream()
+                      .findFirst()
+                      .filter(_ -> function.equals(ExternalTableName.READ_ICEBERG)),
+                  before));
+        }
+      }
+      for (IcebergTableReference table : ScriptObjectUse.icebergReadsOf(statement)) {
+        var call =
+            new ExternalTableName(
+                ExternalTableName.READ_ICEBERG, List.of(table.location(), table.path()), Map.of());
+        inputs.add(new ExternalInput(call.toString(), Optional.of(table), before));
+      }
+      if (statement instanceof SqlStatement.ResetSetting
+          || (statement instanceof SqlStatement.SetSetting set
+              && !set.name().equals(SqlStatement.SetSetting.TRANSACTION))) {
+        settings.add(
+            tokens.get(1).is("local")
+                ? "SET " + statement.text().substring(tokens.get(1).end())
+                : statement.text());
+      }
+    }
+    return inputs;
+  }
+
+  private static SqlToken closing(List<SqlToken> tokens, int opening) {
+    int at = opening;
+    for (int depth = 1; depth > 0; ) {
+      SqlToken token = tokens.get(++at);
+      depth += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+    }
+    return tokens.get(at);
+  }
+
+  /**
+   * One file, or a whole Iceberg table.
+   *
+   * @param url that of a file as it was listed, or the last name of the table after {@code
+   *     iceberg:}
+   * @param realUrl the same without links
+   * @param contents as in {@link NightListing#FILE}
+   */
+  record ListedFile(String url, String realUrl, String version, String contents) {}
+
+  /** Has the cluster list it. What cannot be read has no files. */
+  List<ListedFile> list(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      statement.execute("RESET ALL; RESET ROLE");
+      for (String setting : settings) {
+        statement.execute(setting);
+      }
+      var receipt = new ReceiptRequest(List.of(), iceberg.isEmpty() ? NightListing.LABEL : "", "");
+      statement.execute(
+          "SET %s = %s".formatted(ReceiptRequest.SETTING, SqlQuoting.literal(receipt.toString())));
+      List<ListedFile> files = new ArrayList<>();
+      try (ResultSet plan = statement.executeQuery("EXPLAIN SELECT 1 FROM " + call)) {
+        while (plan.next()) {
+          fileIn(plan.getString(1)).ifPresent(files::add);
+        }
+      }
+      return files;
+    } catch (SQLException e) {
+      if (SqlErrorClassifier.isWorthRetrying(e)) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
+  private Optional<ListedFile> fileIn(String line) {
+    if (line.startsWith(NightListing.FILE)) {
+      List<String> parts =
+          Splitter.on('\t')
+              .splitToStream(line.substring(NightListing.FILE.length()))
+              .map(part -> URLDecoder.decode(part, UTF_8))
+              .toList();
+      return Optional.of(
+          new ListedFile(
+              parts.get(0), parts.get(1), parts.get(2), parts.size() > 3 ? parts.get(3) : ""));
+    }
+    return iceberg
+        .filter(_ -> line.startsWith(ExternalTable.FINGERPRINT))
+        .map(table -> JobReceipt.OUTSIDE + IcebergIdentities.lastNameOf(table))
+        .map(name -> new ListedFile(name, name, line, ""));
   }
 }

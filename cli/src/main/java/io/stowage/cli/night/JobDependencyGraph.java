@@ -1,10 +1,8 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.model.error.SqlState;
@@ -24,7 +22,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Derives the dependencies between jobs from the objects that they read and write, so that running
@@ -106,7 +103,7 @@ public final class JobDependencyGraph {
       read.add(objects.readBy(job));
       changed.add(objects.changedBy(job));
       noteUseOfSettings(job);
-      if (read.get(job).stream().anyMatch(CatalogReaderRule::mayBeSystemTable)
+      if (read.get(job).stream().anyMatch(ScriptObjectUse::mayBeSystemTable)
           || jobs.get(job).statements().stream().anyMatch(ScriptJob::queriesCatalogs)) {
         systemReaders.add(job);
       }
@@ -161,34 +158,8 @@ public final class JobDependencyGraph {
     return List.copyOf(sentences.values());
   }
 
-  List<ScriptJob> jobs() {
-    return jobs;
-  }
-
   ScriptObjectUse objects() {
     return objects;
-  }
-
-  /**
-   * The jobs that may go on to change one of a job's inputs, which may include itself, by their
-   * {@link ExternalInput#marks}.
-   */
-  SetMultimap<String, Integer> overwritersOfExternalInput(int job, ExternalInput input) {
-    if (input.iceberg().isEmpty()) {
-      return files.overwritersOf(job, input.call());
-    }
-    SetMultimap<String, Integer> found = HashMultimap.create();
-    laterWriters(job, objects.objectOf(input.iceberg().get()))
-        .forEach(writer -> found.put(input.call(), writer));
-    return found;
-  }
-
-  /**
-   * The jobs that change an object after the version that a job reads, which may include itself.
-   */
-  private Stream<Integer> laterWriters(int job, String object) {
-    int version = source(job, object).orElse(-1);
-    return writers.get(object).stream().filter(writer -> writer > version);
   }
 
   /** All jobs, each after those that it waits for. */

@@ -2,8 +2,6 @@ package io.stowage.cli.night;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import io.stowage.model.error.SqlState;
@@ -20,8 +18,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Turns the text of a file into jobs. Jobs share no session, so a statement whose meaning needs
- * one, other than a SET, is refused here, before anything has run.
+ * Turns the text of a file into jobs. Jobs share no session, so the statements that share a
+ * temporary table become one transaction. Any other whose meaning needs a session, but for a SET,
+ * is refused here, before anything has run.
  */
 public final class JobFileParser {
   private static final String JOB_KEY = "job_key";
@@ -31,7 +30,6 @@ public final class JobFileParser {
   private final String realPath;
   private final List<ScriptJob> jobs = new ArrayList<>();
   private final List<SqlStatement> settings = new ArrayList<>();
-  private final Multiset<String> digests = HashMultiset.create();
 
   /** The statements of the job that is being read, which may be a transaction. */
   private final List<SqlStatement> pending = new ArrayList<>();
@@ -73,10 +71,12 @@ public final class JobFileParser {
   private List<ScriptJob> jobsIn(String text) {
     TokenCursor tokens = TokenCursor.of(text);
     int counted = 0;
-    for (SqlStatement statement : StatementParser.parse(text)) {
-      if (statement instanceof SqlStatement.Empty) {
-        continue;
-      }
+    List<SqlStatement> statements =
+        StatementParser.parse(text).stream()
+            .filter(it -> !(it instanceof SqlStatement.Empty))
+            .toList();
+    var temporary = new TemporaryTableSpans(statements);
+    for (int at = 0; at < statements.size(); at++) {
       while (tokens.peek().is(";")) {
         tokens.take();
       }
@@ -84,8 +84,10 @@ public final class JobFileParser {
       int start = own.getFirst().start();
       line += (int) text.substring(counted, start).chars().filter(c -> c == '\n').count();
       counted = start;
-      requireSupport(statement, own);
-      add(statement);
+      for (SqlStatement sent : temporary.sentFor(at)) {
+        requireSupport(sent, own);
+        add(sent);
+      }
     }
     if (inTransaction()) {
       line = firstLineOfJob;
@@ -125,9 +127,9 @@ public final class JobFileParser {
     jobs.add(
         new ScriptJob(
             file,
-            ExternalInputs.digestOf(realPath),
+            realPath,
             firstLineOfJob,
-            identity(),
+            wordsOf("", pending),
             List.copyOf(pending),
             List.copyOf(settings),
             key));
@@ -136,17 +138,15 @@ public final class JobFileParser {
     key = Optional.empty();
   }
 
-  /** Leaves out positions, spaces and comments, which change when a file is corrected. */
-  private String identity() {
-    Hasher hasher = Hashing.murmur3_128().newHasher().putString(realPath, UTF_8);
-    for (SqlStatement statement : pending) {
+  static String wordsOf(String start, List<SqlStatement> statements) {
+    Hasher hasher = Hashing.murmur3_128().newHasher().putString(start, UTF_8);
+    for (SqlStatement statement : statements) {
       for (SqlToken token : TokenCursor.of(statement.text()).takeUntil(_ -> false)) {
         hasher.putString(token.kind().name(), UTF_8);
         hasher.putInt(token.value().length()).putString(token.value(), UTF_8);
       }
     }
-    String digest = hasher.hash().toString();
-    return digest + "-" + digests.add(digest, 1);
+    return hasher.hash().toString();
   }
 
   /** Outside a transaction, as in PostgreSQL. */
@@ -169,11 +169,10 @@ public final class JobFileParser {
         || statement instanceof SqlStatement.CopyOut) {
       throw refusal("a night can COPY only to a URL; use that, or read_csv");
     }
-    if (statement.changes().stream().anyMatch(ObjectNames::isTemporary)
-        || (statement instanceof SqlStatement.SetSetting set
-            && set.name().equals("search_path")
-            && set.value().startsWith(ObjectNames.TEMPORARY_SCHEMA))) {
-      throw refusal("a night's jobs share no session, and so no temporary tables");
+    if (statement instanceof SqlStatement.SetSetting set
+        && set.name().equals("search_path")
+        && set.value().startsWith(ObjectNames.TEMPORARY_SCHEMA)) {
+      throw refusal("a night cannot put pg_temp first in its search path; write CREATE TEMP TABLE");
     }
     for (int i = 1; i < tokens.size(); i++) {
       if (tokens.get(i).is("(") && tokens.get(i - 1).value().equals("set_config")) {
@@ -181,7 +180,8 @@ public final class JobFileParser {
       }
     }
     if (inTransaction() && StatementEffect.withoutExplain(statement).writesOutside()) {
-      throw refusal("a write outside the cluster cannot be part of a transaction");
+      throw refusal(
+          "a write outside the cluster cannot be part of a transaction, or come between the statements that use a temporary table");
     }
     if (inTransaction() && resetsAll(statement)) {
       throw refusal("RESET ALL would take the key from its transaction; put it before the BEGIN");
@@ -194,6 +194,8 @@ public final class JobFileParser {
   private boolean isSupported(SqlStatement statement) {
     return switch (statement) {
       case SqlStatement.Planned _, SqlStatement.Explain _, SqlStatement.Begin _ -> true;
+      case SqlStatement.Administer _ ->
+          TokenCursor.of(statement.text()).peek().isOneOf(Set.of("grant", "revoke"));
       case SqlStatement.Savepoint savepoint ->
           inTransaction() && savepoint.action() != SqlStatement.Savepoint.Action.ROLL_BACK_TO;
       default -> statement.writes().isPresent() || hasNoEffect(statement);

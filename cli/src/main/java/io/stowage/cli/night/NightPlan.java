@@ -1,204 +1,212 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Multimaps;
-import io.stowage.catalog.job.UnseenSubpartitions;
-import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
-import io.stowage.cli.night.NightHistory.EarlierJob;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Sets;
+import io.stowage.catalog.nightrecord.NightCall;
+import io.stowage.catalog.nightrecord.NightStep;
+import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.sql.lexer.IcebergTableReference;
-import java.sql.SQLException;
-import java.util.ArrayList;
+import io.stowage.model.schema.ObjectNames;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
-import java.util.function.Function;
-import java.util.function.IntToLongFunction;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What one run of a night is going to do.
  *
- * @param jobs each after those that it waits for
- * @param turnedFiles a sentence for each two files that do not run in the order given
- * @param firstRun the first that has left its graph, or empty
+ * @param batches each after those that it waits for
+ * @param correctedIndexes the steps whose tables may have an index from a statement that they
+ *     correct
  */
-public record NightPlan(
-    String name, List<PlannedNightJob> jobs, List<String> turnedFiles, String firstRun) {
+record NightPlan(
+    NightSteps steps,
+    MendDecisions decisions,
+    OutsideEffects outside,
+    List<Batch> batches,
+    Set<NightMember> correctedIndexes) {
   /** The time of a job that has never run. */
   private static final long USUAL_MILLIS = 1000;
 
-  /** What becomes of a job. */
-  public enum JobAction {
-    RUN,
-    RERUN,
-    /** It is done. */
-    KEEP,
-    /** It should run, but that cannot be shown to be safe. */
-    STALE
-  }
-
   /**
-   * One job of the plan.
+   * Steps that are published together, or one step.
    *
-   * @param earlier what has been sent under its key before
-   * @param millis how long it took the last time
-   * @param sending the job as it is sent
-   * @param context as in {@link SendingLabel}
-   * @param withdrawnExports likewise
-   * @param mustBeCurrent whether an earlier run has begun it, perhaps before an input was corrected
-   * @param isPassedOver whether it is stale, but keeps no job and no later date from running
-   * @param isRecorded whether this night has the receipt of its last success
+   * @param before what the branch does ahead of each step, as {@code last} is what it ends with
+   * @param awaited the positions of the batches that must have ended before it starts
+   * @param prerequisites those of them that must be done
    */
-  public record PlannedNightJob(
-      JobWithDependencies step,
-      String key,
-      JobAction action,
-      String reason,
-      Optional<EarlierJob> earlier,
-      long millis,
-      ScriptJob sending,
-      String context,
-      List<ExternalInput> watchedInputs,
-      String withdrawnExports,
-      DiscardGuard guard,
-      UnseenSubpartitions unseen,
-      List<KeptColumns> keptColumns,
-      boolean mustBeCurrent,
-      boolean isPassedOver,
-      boolean isRecorded) {
-    public boolean runs() {
-      return action == JobAction.RUN || action == JobAction.RERUN;
+  record Batch(
+      List<NightMember> members,
+      ListMultimap<NightMember, NightCall> before,
+      List<NightCall> last,
+      Set<Integer> awaited,
+      Set<Integer> prerequisites) {
+    boolean needsBranch() {
+      return members.size() > 1 || !before.isEmpty() || !last.isEmpty();
     }
   }
 
-  /** Plans a run. Only a night whose name {@code mayBeUsed} has a history to read. */
-  public static NightPlan of(
-      String name,
-      boolean mayBeUsed,
-      List<ScriptJob> given,
+  /** {@code done} are the steps that this command has run already, and no longer forces. */
+  static NightPlan of(
+      NightSteps steps,
       RerunRequest request,
-      Function<IcebergTableReference, IcebergIdentities.Identity> icebergTables,
-      RetryingJobSubmitter cluster)
-      throws SQLException {
-    ClusterNames names = cluster.clusterNames();
-    NightLedger ledger =
-        mayBeUsed
-            ? NightLedger.read(name, given, names.existing(), cluster.records())
-            : new NightLedger(
-                name, new NightHistory(name, given, List.of()), names.existing(), List.of());
-    NightHistory history = ledger.history();
-    var graph =
-        JobDependencyGraph.of(
-            EqualJobMatcher.match(given, ledger, names),
-            names,
-            icebergTables,
-            request.order(),
-            object -> ledger.existedBefore(object, _ -> true));
-    var night = new RecordedNight(graph.steps(), ledger, names);
-    if (mayBeUsed) {
-      night.readOtherNights(cluster.records());
+      Set<StepId> done,
+      Multiset<MendDecisions.Position> refusals,
+      RetryingJobSubmitter cluster,
+      int concurrency) {
+    var decisions = new MendDecisions(refusals);
+    boolean hasRecord =
+        !steps.series().ownSteps().isEmpty() || steps.series().fromOwnOn().size() > 1;
+    var outside = new OutsideEffects(steps, decisions, cluster);
+    Set<NightMember> forced = forcedAmong(steps.members(), request.forced());
+    forced.removeIf(step -> done.contains(step.id));
+    List<NameReplay> replays = List.of();
+    if (hasRecord) {
+      if (request.followsChanges()) {
+        outside.listAhead(concurrency);
+      }
+      replays = new MendPlanner(steps, request, forced, decisions, outside).plan();
+    } else {
+      steps
+          .members()
+          .forEach(
+              step ->
+                  decisions.running.put(
+                      step, new MendDecisions.Demand("this is its first run", step)));
     }
-    if (night.isFirstRun() && !request.forced().isEmpty()) {
-      throw new StowageException(
-          SqlState.UNDEFINED_OBJECT,
-          "the job history has no night %s of yours, so --rerun would run all its jobs; check the name, or leave --rerun out"
-              .formatted(name));
-    }
-    var external = new ExternalChanges(night, graph, cluster);
-    var reruns = new RerunPlanner(night, external, new SubpartitionProbe(night, cluster), request);
-    IntToLongFunction millis = durations(graph, cluster.records());
-    List<PlannedNightJob> jobs = new ArrayList<>();
-    for (int place : graph.inOrder()) {
-      int job = jobs.size();
-      JobWithDependencies step = night.step(job);
-      Optional<String> again = reruns.reasonToRepeat(job);
-      Optional<String> stale = reruns.staleness(job);
-      Optional<EarlierJob> latest = history.latest(step.job());
-      String key = history.keyOf(step.job(), again.isPresent());
-      JobAction action =
-          again
-              .map(_ -> JobAction.RERUN)
-              .or(() -> stale.map(_ -> JobAction.STALE))
-              .or(() -> latest.filter(EarlierJob::isDone).map(_ -> JobAction.KEEP))
-              .orElse(JobAction.RUN);
+    for (NightMember step : Sets.filter(forced, it -> !decisions.runs(it))) {
       String reason =
-          again
-              .or(() -> stale)
-              .or(() -> latest.map(NightPlan::describe))
-              .orElse("this is its first run");
-      jobs.add(
-          new PlannedNightJob(
-              step,
-              key,
-              action,
-              reason,
-              latest.filter(it -> it.key().equals(key)),
-              millis.applyAsLong(place),
-              reruns.sendingOf(job),
-              night.contextOf(job),
-              external.watchedInputsOf(job),
-              external.digestOfWithdrawnExports(job),
-              reruns.guardOf(job),
-              reruns.unseenBy(job),
-              reruns.keptColumnsOf(job),
-              request.followsChanges() && latest.filter(EarlierJob::isUnfinished).isPresent(),
-              reruns.isPassedOver(job),
-              night.receipt(job).isPresent()));
+          Stream.concat(Stream.of(step), steps.members().stream())
+              .flatMap(it -> decisions.heldBack.getOrDefault(it, Optional.empty()).stream())
+              .findFirst()
+              .orElse("a job before it is in doubt");
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s cannot run again: %s"
+              .formatted(step.title(), reason.replace("--rerun names it, but ", "")));
     }
-    return new NightPlan(name, jobs, graph.turnedFiles(), history.firstRun());
+    return new NightPlan(
+        steps,
+        decisions,
+        outside,
+        new StepBatcher(steps, decisions, replays, outside).batches(),
+        replays.stream()
+            .map(NameReplay::timeline)
+            .flatMap(WantedTimeline::correctorsOfAttributes)
+            .collect(Collectors.toSet()));
   }
 
-  public boolean hasReruns() {
-    return jobs.stream().anyMatch(job -> job.action() == JobAction.RERUN);
-  }
-
-  /** Whether every job is done, and none has been overtaken by a job that it needs. */
-  public boolean isSettled() {
-    return !hasReruns() && jobs.stream().noneMatch(job -> job.action() == JobAction.STALE);
-  }
-
-  private static String describe(EarlierJob job) {
-    return (job.isUnfinished() ? "job %d is %s, and is waited for" : "job %d ended as %s")
-        .formatted(job.id(), job.state());
-  }
-
-  /** A job whose words have changed, as by a parameter, is known by the tables that it writes. */
-  private static IntToLongFunction durations(JobDependencyGraph graph, NightRecords records) {
-    Set<String> targets = new TreeSet<>();
-    IntStream.range(0, graph.jobs().size())
-        .forEach(job -> targets.addAll(graph.objects().changedBy(job)));
-    ListMultimap<String, NightRecords.PastDuration> past;
-    try {
-      past = Multimaps.index(records.durationsOf(targets), NightRecords.PastDuration::target);
-    } catch (SQLException _) {
-      // The order of the jobs is not worth failing for.
-      return _ -> USUAL_MILLIS;
+  private static Set<NightMember> forcedAmong(List<NightMember> members, List<String> names) {
+    Set<NightMember> forced = new LinkedHashSet<>();
+    for (String name : names) {
+      List<NightMember> named =
+          members.stream()
+              .filter(
+                  step ->
+                      step.job().isAt(name)
+                          || step.job().writes(name)
+                          || step.mayWrite().contains(name))
+              .toList();
+      if (named.isEmpty()) {
+        throw new StowageException(
+            SqlState.UNDEFINED_OBJECT,
+            "no job is called %s; give a table that one writes, a file, or FILE:LINE"
+                .formatted(name));
+      }
+      forced.addAll(named);
     }
-    return job ->
-        graph.objects().changedBy(job).stream()
-            .map(past::get)
-            .filter(writers -> !writers.isEmpty())
-            .map(
-                writers ->
-                    writers.stream()
-                        .filter(it -> it.key().contains(graph.jobs().get(job).identity()))
-                        .findFirst()
-                        .orElse(writers.getFirst()))
-            .mapToLong(writer -> Math.max(1, writer.millis()))
-            .reduce(Long::sum)
-            .orElse(USUAL_MILLIS);
+    return forced;
   }
 
-  /** For each job, the time from its start to the end of the longest chain that waits for it. */
+  /** Empty if the step runs or is kept. */
+  Optional<JobGraphRunner.Result> refusalOf(NightMember step) {
+    return Optional.ofNullable(decisions.heldBack.get(step))
+        .map(
+            stale ->
+                stale
+                    .map(
+                        reason ->
+                            new JobGraphRunner.Result(JobGraphRunner.JobEndState.STALE, reason))
+                    .or(
+                        () ->
+                            step.recorded
+                                .map(NightStep::progress)
+                                .filter(NightStep.StepProgress::inDoubt)
+                                .map(
+                                    it ->
+                                        new JobGraphRunner.Result(
+                                            JobGraphRunner.JobEndState.UNKNOWN,
+                                            "the output of job %d may exist".formatted(it.job()))))
+                    .orElse(JobGraphRunner.SKIPPED));
+  }
+
+  String reasonOf(NightMember step) {
+    return refusalOf(step)
+        .map(JobGraphRunner.Result::detail)
+        .or(
+            () ->
+                Optional.ofNullable(decisions.running.get(step)).map(MendDecisions.Demand::reason))
+        .orElse(JobGraphRunner.KEPT.detail());
+  }
+
+  /** A line that says what becomes of a step, and why. */
+  String describe(NightMember step) {
+    String action =
+        refusalOf(step)
+            .map(it -> it.ending().word())
+            .orElse(!decisions.runs(step) ? "keep" : step.isDone() ? "rerun" : "run");
+    return "%s %s: %s".formatted(action, titleOf(step), reasonOf(step));
+  }
+
+  /** The job as it is sent, which may find what an earlier run has left. */
+  ScriptJob sendingOf(NightMember step) {
+    Set<String> asIs =
+        decisions.asIs.get(step).stream()
+            .filter(name -> !ObjectNames.isSchema(name))
+            .map(ObjectNames::localName)
+            .collect(Collectors.toSet());
+    ScriptJob job =
+        outside
+            .sendingOf(step)
+            .replacing(
+                it -> it.changes().stream().map(ObjectNames::localName).anyMatch(asIs::contains));
+    return step.isDone()
+        ? job.overIndexes(false)
+        : correctedIndexes.contains(step) ? job.overIndexes(true) : job;
+  }
+
+  String titleOf(NightMember step) {
+    return steps.isOwn(step.id)
+        ? step.title()
+        : step.title() + " of " + steps.series().nameOf(step.id.night());
+  }
+
+  /** The night's own steps, and those of other nights that run with them. */
+  List<NightMember> members() {
+    return Stream.concat(
+            steps.members().stream(),
+            decisions.running.keySet().stream()
+                .filter(it -> it.own.isEmpty())
+                .sorted(Comparator.comparingLong(it -> it.order)))
+        .toList();
+  }
+
+  /** For each batch, the time from its start to the end of the longest chain that waits for it. */
   long[] chainMillis() {
-    long[] chains = new long[jobs.size()];
-    for (int job = jobs.size() - 1; job >= 0; job--) {
-      chains[job] += jobs.get(job).runs() ? jobs.get(job).millis() : 0;
-      for (int awaited : jobs.get(job).step().awaited()) {
-        chains[awaited] = Math.max(chains[awaited], chains[job]);
+    long[] chains = new long[batches.size()];
+    for (int batch = batches.size() - 1; batch >= 0; batch--) {
+      chains[batch] +=
+          batches.get(batch).members.stream()
+              .filter(decisions::runs)
+              .mapToLong(it -> it.plan.expectedMs() == 0 ? USUAL_MILLIS : it.plan.expectedMs())
+              .sum();
+      for (int awaited : batches.get(batch).awaited) {
+        chains[awaited] = Math.max(chains[awaited], chains[batch]);
       }
     }
     return chains;

@@ -7,11 +7,5 @@ import java.util.List;
  *
  * @param forced tables, files or {@code FILE:LINE}s whose jobs run again in any case
  * @param followsChanges whether jobs whose inputs have changed do
- * @param laterNights those that the command goes on to run, as the later dates of a backfill
  */
-public record RerunRequest(
-    FileOrder order, List<String> forced, boolean followsChanges, List<String> laterNights) {
-  public RerunRequest(FileOrder order, List<String> forced, boolean followsChanges) {
-    this(order, forced, followsChanges, List.of());
-  }
-}
+public record RerunRequest(FileOrder order, List<String> forced, boolean followsChanges) {}

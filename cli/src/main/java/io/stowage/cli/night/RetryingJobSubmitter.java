@@ -1,11 +1,13 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimap;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.stowage.catalog.job.JobReceipt;
+import io.stowage.catalog.codec.NightCallCodec;
 import io.stowage.catalog.job.ReceiptRequest;
-import io.stowage.catalog.job.UnseenSubpartitions;
+import io.stowage.catalog.nightrecord.NightCall;
+import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
@@ -13,6 +15,7 @@ import io.stowage.coordinator.request.AlreadyCommittedException;
 import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RowsNotKeptException;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
@@ -61,9 +64,13 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     idle.add(coordinators.connect());
   }
 
-  /** Call it before any job runs. */
-  public ClusterNames clusterNames() throws SQLException {
-    try (Statement statement = idle.element().createStatement()) {
+  ClusterNames clusterNames() {
+    return ask(RetryingJobSubmitter::clusterNames);
+  }
+
+  private static ClusterNames clusterNames(Connection connection) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("RESET ALL; RESET ROLE");
       Multimap<String, String> inputs = ArrayListMultimap.create();
       try (ResultSet rows =
           statement.executeQuery("SELECT view_name, input FROM system.view_inputs")) {
@@ -85,26 +92,16 @@ public final class RetryingJobSubmitter implements AutoCloseable {
               ObjectNames.of(rows.getString(1), rows.getString(2) + ObjectNames.FUNCTION_MARK));
         }
       }
-      Set<String> existing = new HashSet<>(views);
-      for (String query :
-          List.of("SELECT name FROM system.tables", "SELECT name || '.' FROM system.schemas")) {
-        try (ResultSet rows = statement.executeQuery(query)) {
-          while (rows.next()) {
-            existing.add(rows.getString(1));
-          }
-        }
-      }
       try (ResultSet path = statement.executeQuery("SHOW search_path")) {
         path.next();
         return new ClusterNames(
-            idle.element().getMetaData().getUserName(), path.getString(1), inputs, views, existing);
+            connection.getMetaData().getUserName(), path.getString(1), inputs, views);
       }
     }
   }
 
-  /** Use it before any job runs. */
-  NightRecords records() {
-    return new NightRecords(idle.element());
+  IcebergIdentityLookup icebergTables() {
+    return new IcebergIdentityLookup(coordinators);
   }
 
   /**
@@ -117,71 +114,132 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     }
   }
 
-  /**
-   * Leaves a key in {@code system.jobs}, if the cluster takes it at once, and says whether it has.
-   */
-  boolean note(String key, String text, Optional<ReceiptRequest> receipt) {
-    try (Connection connection = prepare(coordinators.connect(), List.of(), key, receipt);
-        Statement statement = connection.createStatement()) {
-      statement.execute("SELECT " + SqlQuoting.literal(text));
-      return true;
-    } catch (SQLException _) {
-      // No write is repeated for want of a note.
-      return false;
+  /** A run begins under the settings that all its jobs get. */
+  NightReply call(NightCall call) {
+    return ask(
+        connection ->
+            call(
+                call instanceof NightCall.BeginRun
+                    ? prepare(connection, List.of(), "", Optional.empty())
+                    : connection,
+                call));
+  }
+
+  private static NightReply call(Connection connection, NightCall call) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet parts = statement.executeQuery("NIGHT '" + NightCallCodec.encode(call) + "'")) {
+      StringBuilder reply = new StringBuilder();
+      while (parts.next()) {
+        reply.append(parts.getString(1));
+      }
+      return NightCallCodec.replyIn(reply.toString());
     }
   }
 
-  /** Of some files and Iceberg tables, as a job with its settings finds them. */
-  InputFingerprint fingerprintOf(ScriptJob job, List<ExternalInput> inputs) throws SQLException {
-    return inputs.isEmpty()
-        ? InputFingerprint.NONE
-        : ask(
-            connection ->
-                ExternalInputs.fingerprint(
-                    prepare(connection, job.settings(), "", Optional.empty()), inputs));
-  }
-
-  /** Plans a query of a job under that job's settings, and throws what that does. */
-  void explain(ScriptJob job, String query, UnseenSubpartitions unseen) throws SQLException {
-    var receipt = Optional.of(new ReceiptRequest(List.of(), unseen, "", ""));
-    var _ =
-        ask(
-            connection -> {
-              try (Statement statement =
-                  prepare(connection, job.settings(), "", receipt).createStatement()) {
-                statement.setEscapeProcessing(false);
-                return statement.execute("EXPLAIN " + query);
-              }
-            });
-  }
-
-  List<JobReceipt.Write> writesUnder(String key) throws SQLException {
-    return ask(connection -> new NightRecords(connection).writesUnder(key));
-  }
-
-  Optional<String> changeSinceBegun(String key, SendingLabel now) throws SQLException {
-    return ask(connection -> new NightRecords(connection).changeSinceBegun(key, now));
-  }
-
-  boolean stillHas(KeptColumns kept) throws SQLException {
-    return ask(connection -> new NightRecords(connection).stillHas(kept));
+  List<ExternalInput.ListedFile> list(ExternalInput input) {
+    return ask(input::list);
   }
 
   private interface Question<T> {
     T askOn(Connection connection) throws SQLException;
   }
 
-  private <T> T ask(Question<T> question) throws SQLException {
+  private <T> T ask(Question<T> question) {
     for (Duration waited = Duration.ZERO; ; waited = waited.plus(PAUSE_BETWEEN_QUESTIONS)) {
-      try (Connection connection = coordinators.connect()) {
-        return question.askOn(connection);
+      try {
+        Connection connection = takeConnection();
+        try {
+          T answer = question.askOn(connection);
+          idle.add(connection);
+          return answer;
+        } catch (SQLException e) {
+          connection.close();
+          throw e;
+        }
       } catch (SQLException e) {
         if (!SqlErrorClassifier.isWorthRetrying(e) || waited.compareTo(patience) >= 0) {
-          throw e;
+          throw new StowageException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, SqlErrorClassifier.describe(e), e);
         }
       }
       Uninterruptibles.sleepUninterruptibly(PAUSE_BETWEEN_QUESTIONS);
     }
+  }
+
+  private Connection takeConnection() throws SQLException {
+    Connection spare = idle.poll();
+    return spare == null ? coordinators.connect() : spare;
+  }
+
+  /**
+   * An open transaction, on which the steps of a mend run one after another. Nothing is retried.
+   */
+  final class Branch implements AutoCloseable {
+    private final Connection connection;
+    private boolean isCommitted;
+
+    private Branch(Connection connection) {
+      this.connection = connection;
+    }
+
+    void prepare(List<SqlStatement> settings, ReceiptRequest receipt) throws SQLException {
+      var _ = RetryingJobSubmitter.this.prepare(connection, settings, "", Optional.of(receipt));
+    }
+
+    NightReply call(NightCall call) throws SQLException {
+      return RetryingJobSubmitter.call(connection, call);
+    }
+
+    /** A job's own transaction becomes a part of this one. */
+    long run(ScriptJob job, ReceiptRequest receipt) throws SQLException, IOException {
+      execute(settingOf(receipt));
+      long rows = 0;
+      for (SqlStatement next : job.statements()) {
+        if (!(next instanceof SqlStatement.Begin
+            || next instanceof SqlStatement.Commit
+            || (next instanceof SqlStatement.SetSetting set
+                && set.name().equals(SqlStatement.SetSetting.TRANSACTION)))) {
+          rows += RetryingJobSubmitter.execute(connection, next, job.origin());
+        }
+      }
+      return rows;
+    }
+
+    void execute(String sql) throws SQLException {
+      try (Statement statement = connection.createStatement()) {
+        statement.setEscapeProcessing(false);
+        statement.execute(sql);
+      }
+    }
+
+    void commit() throws SQLException {
+      execute("COMMIT");
+      isCommitted = true;
+    }
+
+    @Override
+    public void close() throws SQLException {
+      if (isCommitted) {
+        idle.add(connection);
+      } else {
+        connection.close();
+      }
+    }
+  }
+
+  Branch openBranch() throws SQLException {
+    var branch = new Branch(prepare(takeConnection(), List.of(), "", Optional.empty()));
+    try {
+      branch.execute("BEGIN");
+      return branch;
+    } catch (SQLException e) {
+      branch.close();
+      throw e;
+    }
+  }
+
+  private static String settingOf(ReceiptRequest receipt) {
+    return "SET %s = %s".formatted(ReceiptRequest.SETTING, SqlQuoting.literal(receipt.toString()));
   }
 
   /** Returns the number of rows that the job wrote or returned. */
@@ -221,19 +279,30 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     if (!SqlState.STATEMENT_COMPLETION_UNKNOWN.code().equals(error.getSQLState())) {
       return false;
     }
-    try (Connection connection = coordinators.connect()) {
-      return new NightRecords(connection).hasEndedInDoubt(key);
-    } catch (SQLException _) {
-      return false;
-    }
+    return figureUnder(List.of(key), "count(*) FILTER (WHERE error_code = '40003')") > 0;
+  }
+
+  boolean hasJobUnder(List<String> keys) {
+    return figureUnder(keys, "count(*)") > 0;
   }
 
   /** The tag of an ALTER TABLE has no count. */
   private long rowsWrittenUnder(String key) {
-    try (Connection connection = coordinators.connect()) {
-      return new NightRecords(connection).rowsWrittenUnder(key);
+    return figureUnder(List.of(key), "max(output_rows)");
+  }
+
+  /** An aggregate of the user's jobs under some keys, or zero if the cluster does not answer. */
+  private long figureUnder(List<String> keys, String aggregate) {
+    try (Connection connection = coordinators.connect();
+        Statement statement = connection.createStatement();
+        ResultSet row =
+            statement.executeQuery(
+                "SELECT %s FROM system.jobs WHERE user_name = session_user AND job_key IN (%s)"
+                    .formatted(
+                        aggregate,
+                        String.join(", ", Lists.transform(keys, SqlQuoting::literal))))) {
+      return row.next() ? row.getLong(1) : 0;
     } catch (SQLException _) {
-      // The job is done all the same.
       return 0;
     }
   }
@@ -248,9 +317,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   /** A connection with the job's settings and its key. */
   private Connection prepare(ScriptJob job, String key, ReceiptRequest receipt)
       throws SQLException {
-    Connection spare = idle.poll();
-    return prepare(
-        spare == null ? coordinators.connect() : spare, job.settings(), key, Optional.of(receipt));
+    return prepare(takeConnection(), job.settings(), key, Optional.of(receipt));
   }
 
   private Connection prepare(
@@ -261,19 +328,14 @@ public final class RetryingJobSubmitter implements AutoCloseable {
       throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
-      statement.execute("RESET ALL");
-      for (String setting : defaults) {
-        statement.execute(setting);
+      List<String> all = new ArrayList<>(List.of("RESET ALL", "RESET ROLE"));
+      all.addAll(defaults);
+      settings.forEach(setting -> all.add(setting.text()));
+      receipt.ifPresent(it -> all.add(settingOf(it)));
+      statement.execute(String.join(";\n", all));
+      if (!key.isEmpty()) {
+        statement.execute("SET job_key = " + SqlQuoting.literal(key));
       }
-      for (SqlStatement setting : settings) {
-        statement.execute(setting.text());
-      }
-      if (receipt.isPresent()) {
-        statement.execute(
-            "SET %s = %s"
-                .formatted(ReceiptRequest.SETTING, SqlQuoting.literal(receipt.get().toString())));
-      }
-      statement.execute("SET job_key = " + SqlQuoting.literal(key));
       return connection;
     } catch (SQLException e) {
       connection.close();

@@ -1,34 +1,29 @@
 package io.stowage.cli.night;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
-import io.stowage.model.schema.ObjectNames;
+import com.google.common.collect.Lists;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * What {@code stowage run} submits under one key: a statement, or a whole transaction.
  *
  * @param file as the user named it
- * @param fileDigest of its real path
- * @param identity tells it from the night's other jobs, and stays the same when the night is run
- *     again
+ * @param words a digest that leaves out positions, spaces and comments
  * @param statements one, or all from BEGIN to COMMIT
  * @param settings the SETs and RESETs of its file that are in force when it starts
  * @param key the job key that the file gives it, if any
  */
 public record ScriptJob(
     String file,
-    String fileDigest,
+    String realPath,
     int line,
-    String identity,
+    String words,
     List<SqlStatement> statements,
     List<SqlStatement> settings,
     Optional<String> key) {
@@ -51,53 +46,74 @@ public record ScriptJob(
         .anyMatch(own -> own.equals(place) || own.endsWith("/" + place));
   }
 
-  /** The same job, in which the CREATEs at these positions replace what an earlier run has left. */
-  ScriptJob replacing(Set<Integer> positions) {
-    List<SqlStatement> sent = new ArrayList<>(statements);
-    positions.forEach(
-        at -> sent.set(at, StatementParser.parseOne(StatementEffect.overExisting(sent.get(at)))));
-    return new ScriptJob(file, fileDigest, line, identity, sent, settings, key);
+  /** Whether a text is its origin, with or without the folders. */
+  boolean isAtLine(String place) {
+    return origin().equals(place) || origin().endsWith("/" + place);
   }
 
-  /** What it has in common with the equal jobs of its file. */
-  String digest() {
-    return identity.substring(0, identity.lastIndexOf('-'));
-  }
-
-  /** The same job, as the one with this number among the equal jobs of its file. */
-  ScriptJob numbered(int number) {
-    return new ScriptJob(
-        file, fileDigest, line, digest() + "-" + number, statements, settings, key);
-  }
-
-  /** Of the table and the value, as they are spelled, of each subpartition that it replaces. */
-  List<String> subpartitionDigests() {
+  /** Whether it names this table as one that it writes, in the cluster or in an Iceberg catalog. */
+  boolean writes(String table) {
     return statements.stream()
-        .filter(SqlStatement.ReplaceSubpartition.class::isInstance)
-        .map(SqlStatement.ReplaceSubpartition.class::cast)
-        .map(
+        .anyMatch(
             it ->
-                Hashing.murmur3_32_fixed()
-                    .hashString(it.table() + it.value().text().map("="::concat).orElse(""), UTF_8)
-                    .toString())
-        .distinct()
-        .toList();
+                it.changes().contains(table)
+                    || IcebergIdentities.targetOf(it)
+                        .filter(target -> target.toString().equals(table))
+                        .isPresent());
+  }
+
+  /** The same job, for a run in which the targets of some of its statements exist already. */
+  ScriptJob replacing(Predicate<SqlStatement> which) {
+    return new ScriptJob(
+        file,
+        realPath,
+        line,
+        words,
+        statements.stream()
+            .map(
+                it ->
+                    which.test(it)
+                        ? StatementParser.parseOne(StatementEffect.overExisting(it))
+                        : it)
+            .toList(),
+        settings,
+        key);
+  }
+
+  /**
+   * The same job, for tables that may have its named indexes already. No version tells of a plain
+   * index, so putting a table back leaves those.
+   *
+   * @param drops whether they may be defined otherwise
+   */
+  ScriptJob overIndexes(boolean drops) {
+    List<String> texts =
+        statements.stream().flatMap(it -> StatementEffect.overIndex(it, drops).stream()).toList();
+    String text = String.join(";\n", texts);
+    return texts.equals(Lists.transform(statements, SqlStatement::text))
+        ? this
+        : new ScriptJob(
+            file,
+            realPath,
+            line,
+            words,
+            StatementParser.parse(
+                statements.size() == 1 && drops ? "BEGIN; " + text + "; COMMIT" : text),
+            settings,
+            key);
+  }
+
+  /** The text of a file that has only this job. */
+  String script() {
+    return Stream.concat(settings.stream(), statements.stream())
+        .map(SqlStatement::text)
+        .collect(Collectors.joining(";\n"));
   }
 
   boolean writesOutside() {
     return statements.stream()
         .map(StatementEffect::withoutExplain)
         .anyMatch(SqlStatement::writesOutside);
-  }
-
-  /** Whether it fills a table only if that does not exist. */
-  boolean createsFromQuery() {
-    return statements.stream()
-        .anyMatch(
-            it ->
-                StatementEffect.of(it) == StatementEffect.MAY_CREATE
-                    && !(it instanceof SqlStatement.CreateTable)
-                    && it.changes().stream().noneMatch(ObjectNames::isSchema));
   }
 
   /** A coordinator answers such a query itself, and records no job. */
@@ -117,14 +133,6 @@ public record ScriptJob(
     return statements.stream()
         .map(StatementEffect::withoutExplain)
         .anyMatch(statement -> statement.writesOutside() || statement.fills().isPresent());
-  }
-
-  /**
-   * The cluster keeps no outcome under the key of a transaction that has only read, or of a query
-   * of the catalogs.
-   */
-  boolean leavesKeyFree() {
-    return statements.size() > 1 ? !isWrite() : queriesCatalogs(statements.getFirst());
   }
 
   /** Whether something that a reader could see before this job may be gone after it. */

@@ -8,8 +8,11 @@ import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.WriteExtent;
 import io.stowage.sql.lexer.IcebergTableReference;
+import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementExtents;
 import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,8 +72,33 @@ final class ScriptObjectUse {
         readingsOf(job).flatMap(this::reads).toList());
   }
 
-  String objectOf(IcebergTableReference table) {
-    return icebergTables.objectOf(table);
+  /**
+   * The same, without the targets of which a statement only replaces a part or removes all rows.
+   */
+  Set<String> rowsUsedBy(int job) {
+    return closure(
+        Multimaps.filterKeys(viewInputs, expanded::contains),
+        readingsOf(job)
+            .flatMap(
+                statement ->
+                    switch (statement) {
+                      case SqlStatement.ReplaceSubpartition replace ->
+                          replace.newRows().stream().flatMap(this::reads);
+                      case SqlStatement.CreateTable _, SqlStatement.CreateView _ -> Stream.empty();
+                      case SqlStatement.ChangeSchema(String _, SchemaCommand.RenameObject rename) ->
+                          Stream.of(rename.name());
+                      default ->
+                          StatementExtents.of(statement) == WriteExtent.ALL_ROWS
+                              ? Stream.<String>empty()
+                              : reads(statement);
+                    })
+            .toList());
+  }
+
+  /** A bare {@code pg_class} may have been given a schema of the search path. */
+  static boolean mayBeSystemTable(String name) {
+    return ObjectNames.isProvidedBySystem(name)
+        || PgCatalogDatabase.hasRelation(ObjectNames.localName(name));
   }
 
   /** Nothing tells what a materialized view reads while it is dropped. */
@@ -119,6 +147,7 @@ final class ScriptObjectUse {
   Set<String> changedBy(int job) {
     Set<String> changed = new TreeSet<>();
     readingsOf(job).forEach(statement -> changed.addAll(changes(statement)));
+    changed.removeIf(ObjectNames::isTemporary);
     return changed;
   }
 

@@ -1,6 +1,9 @@
 package io.stowage.cli.night;
 
+import io.stowage.model.access.Privilege;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.ColumnAction;
@@ -8,8 +11,6 @@ import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.IfExists;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import java.util.List;
-import java.util.Optional;
-import java.util.Set;
 
 /** What a statement does to the contents of what it writes. */
 enum StatementEffect {
@@ -77,6 +78,10 @@ enum StatementEffect {
                 true;
             default -> false;
           };
+      case SqlStatement.Administer _ ->
+          !statement.changes().isEmpty()
+              && statement.changes().stream()
+                  .noneMatch(it -> ObjectNames.isSchema(it) || it.equals(Privilege.PUBLIC_SCHEMA));
       case SqlStatement.Select _,
           SqlStatement.CreateTable _,
           SqlStatement.CreateTableAs _,
@@ -137,92 +142,49 @@ enum StatementEffect {
     };
   }
 
-  static Optional<SchemaCommand.RenameObject> renaming(SqlStatement statement) {
-    return statement instanceof SqlStatement.ChangeSchema change
-            && change.command() instanceof SchemaCommand.RenameObject rename
-        ? Optional.of(rename)
-        : Optional.empty();
-  }
-
-  static boolean changesIndex(SqlStatement statement) {
-    return statement instanceof SqlStatement.ChangeIndex
-        || (statement instanceof SqlStatement.Several several
-            && changesIndex(several.parts().getFirst()));
-  }
-
-  /** The name that a CREATE INDEX gives. */
-  static Optional<String> indexNamedBy(SqlStatement statement) {
-    return statement instanceof SqlStatement.AlterColumns alter
-            && alter.createsIndex()
-            && alter.actions().getFirst() instanceof ColumnAction.AddConstraint add
-        ? add.name().map(SqlToken::value)
-        : Optional.empty();
-  }
-
-  static boolean goesBackInHistory(SqlStatement statement) {
-    return statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)
-        && (command instanceof SchemaCommand.UndropTable
-            || command instanceof SchemaCommand.RestoreTable);
-  }
-
-  /** Whether it gives this name to an object, without looking for it along the search path. */
-  static boolean givesName(SqlStatement statement, String name) {
-    return renaming(statement)
-        .map(rename -> !rename.name().equals(name))
-        .orElseGet(
-            () ->
-                of(statement) == CREATES
-                    || of(statement) == MAY_CREATE
-                    || statement instanceof SqlStatement.CreateView);
-  }
-
   static boolean hasWord(SqlStatement statement, String word) {
     return TokenCursor.of(statement.text()).takeUntil(_ -> false).stream()
         .anyMatch(token -> token.is(word));
   }
 
-  /** The text of a plain CREATE or a SELECT INTO, for a run in which its object exists already. */
+  /** The text of a COPY or a CREATE, for a run in which its target exists already. */
   static String overExisting(SqlStatement statement) {
-    if (withoutExplain(statement) instanceof SqlStatement.CopyToLocation) {
+    if (statement instanceof SqlStatement.CopyToLocation) {
       return overwriting(statement.text());
     }
-    StringBuilder text = new StringBuilder(statement.text());
-    TokenCursor tokens = TokenCursor.of(statement.text());
-    List<SqlToken> head =
-        tokens.takeUntil(token -> token.isOneOf(Set.of("create", "select", "with")));
-    if (tokens.accept("create", "index") || tokens.accept("create", "unique", "index")) {
-      tokens.accept("concurrently");
-      return tokens.accept("if", "not")
-          ? statement.text()
-          : text.insert(tokens.peek().start(), " IF NOT EXISTS ").toString();
+    SqlToken verb = TokenCursor.of(statement.text()).peek();
+    return of(statement) == CREATES && verb.is("create")
+        ? new StringBuilder(statement.text()).insert(verb.end(), " OR REPLACE").toString()
+        : statement.text();
+  }
+
+  /** See {@link ScriptJob#overIndexes}. */
+  static List<String> overIndex(SqlStatement statement, boolean drops) {
+    if (!(statement instanceof SqlStatement.AlterColumns alter
+        && alter.createsIndex()
+        && alter.actions().getFirst() instanceof ColumnAction.AddConstraint add
+        && add.name().isPresent())) {
+      return List.of(statement.text());
     }
-    if (tokens.accept("create", "schema")) {
-      return text.insert(tokens.peek().start(), "IF NOT EXISTS ").toString();
+    SqlToken name = add.name().get();
+    if (drops) {
+      String schema =
+          alter.table().contains(".")
+              ? SqlIdentifiers.quote(ObjectNames.schemaOf(alter.table())) + "."
+              : "";
+      return List.of(
+          "DROP INDEX IF EXISTS " + schema + SqlIdentifiers.quote(name.value()), alter.text());
     }
-    if (tokens.peek().is("create")) {
-      int afterCreate = tokens.take().end();
-      if (withoutExplain(statement) instanceof SqlStatement.CreateTableAs) {
-        // The first run had no constraints to keep.
-        tokens.takeUntil(token -> token.is("table") || token.is("view"));
-        text.insert(tokens.peek().end(), " EXCLUDING CONSTRAINTS ");
-      }
-      return text.insert(afterCreate, " OR REPLACE").toString();
-    }
-    int query = head.stream().anyMatch(token -> token.is("explain")) ? tokens.peek().start() : 0;
-    while (tokens.takeUntil(token -> token.is("into")).getLast().isOneOf(Set.of("as", "."))) {
-      tokens.take();
-    }
-    int into = tokens.take().start();
-    tokens.accept("unlogged");
-    tokens.accept("table");
-    int name = tokens.peek().start();
-    int end = tokens.take().end();
-    while (tokens.accept(".")) {
-      end = tokens.take().end();
-    }
-    String create =
-        "CREATE OR REPLACE TABLE EXCLUDING CONSTRAINTS %s AS ".formatted(text.substring(name, end));
-    return text.replace(into, end, " ").insert(query, create).toString();
+    TokenCursor tokens = TokenCursor.of(alter.text());
+    tokens.takeUntil(token -> token.is("index"));
+    tokens.take();
+    tokens.accept("concurrently");
+    return List.of(
+        tokens.peek().is("if")
+            ? alter.text()
+            : new StringBuilder(alter.text())
+                .insert(tokens.peek().start(), "IF NOT EXISTS ")
+                .toString());
   }
 
   boolean creates() {

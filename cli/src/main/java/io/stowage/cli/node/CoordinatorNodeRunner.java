@@ -35,7 +35,8 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Runs a coordinator, and the gateway in front of it. */
-record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer gateway)
+record CoordinatorNodeRunner(
+    CoordinatorNode coordinator, PostgresProtocolServer gateway, NightMetrics nights)
     implements RunningNode {
 
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) throws IOException {
@@ -73,7 +74,7 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
       var _ = OwnerOnlyFiles.folder(socket.resolveSibling(""));
       gateway.alsoListenOn(socket);
     }
-    return new CoordinatorNodeRunner(coordinator, gateway);
+    return new CoordinatorNodeRunner(coordinator, gateway, new NightMetrics(coordinator::catalog));
   }
 
   private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {
@@ -112,6 +113,9 @@ record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer
   @Override
   public void addMetrics(PrometheusMetrics metrics) {
     coordinator.statistics().ifPresent(statistics -> addMetrics(metrics, statistics));
+    if (coordinator.isUp()) {
+      nights.addTo(metrics);
+    }
   }
 
   private static void addMetrics(PrometheusMetrics metrics, CoordinatorStatistics now) {

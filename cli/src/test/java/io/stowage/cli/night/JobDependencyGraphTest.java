@@ -445,8 +445,8 @@ final class JobDependencyGraphTest {
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    var cluster = new ClusterNames("ana", "public", views, views.keySet(), Set.of("t"));
-    return JobDependencyGraph.of(jobs, cluster, identityOf, order, cluster.existing()::contains);
+    var cluster = new ClusterNames("ana", "public", views, views.keySet());
+    return JobDependencyGraph.of(jobs, cluster, identityOf, order, "t"::equals);
   }
 
   /** Each step's target, what it needs and what it follows. */

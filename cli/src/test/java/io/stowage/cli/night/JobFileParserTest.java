@@ -50,8 +50,7 @@ final class JobFileParserTest {
         "DECLARE c CURSOR FOR TABLE t",
         "SELECT pg_catalog.set_config('search_path', 'other', false)",
         "SET search_path = pg_temp",
-        "CREATE TEMPORARY TABLE t (k int)",
-        "GRANT SELECT ON t TO ana",
+        "CREATE USER ana",
         "COPY t FROM STDIN"
       })
   void whatANightCannotHonourIsRefusedWithItsFileAndLine(String statement) {
@@ -69,10 +68,9 @@ final class JobFileParserTest {
             "/night/f.sql",
             "CREATE TABLE u (k int); insert into t /* first */ VALUES (1); INSERT INTO t VALUES (1)");
 
-    assertThat(after).extracting(ScriptJob::identity).doesNotHaveDuplicates();
     assertThat(after.subList(1, 3))
-        .extracting(ScriptJob::identity)
-        .containsExactly(before.get(0).identity(), before.get(1).identity());
+        .extracting(ScriptJob::words)
+        .containsExactly(before.get(0).words(), before.get(1).words());
   }
 
   private static List<ScriptJob> parse(String text) {

@@ -8,6 +8,7 @@ import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.Location;
@@ -30,6 +31,20 @@ public final class ExportStates {
     return ExternalTableResolver.locationAmong(locations, url, Privilege.INSERT)
         .map(it -> CancellableIo.call(() -> read(ObjectStore.of(it), url, !name.endsWith("/"))))
         .orElse(JobReceipt.UNKNOWN);
+  }
+
+  /** The catalog does not know the present states of exports. */
+  public static NightReply filledInto(
+      NightReply.Timelines reply, Supplier<List<UsableLocation>> locations) {
+    return new NightReply.Timelines(
+        reply.timelines().stream()
+            .map(
+                it ->
+                    JobReceipt.isExport(it.name())
+                        ? new NightReply.NameTimeline(
+                            it.name(), of(it.name(), locations.get()), it.writes())
+                        : it)
+            .toList());
   }
 
   /** The state that a publication has just left, if it is that of a COPY. */

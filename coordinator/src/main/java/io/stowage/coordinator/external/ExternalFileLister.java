@@ -52,6 +52,7 @@ final class ExternalFileLister {
   private final NavigableSet<String> within;
 
   private final ListingLimit limit;
+  private final PinnedFiles pinned;
   private final List<String> passedOver = new ArrayList<>();
   private long seen;
 
@@ -63,7 +64,9 @@ final class ExternalFileLister {
       String url,
       List<String> within,
       ForeignFolderCheck foreignFolders,
-      ListingLimit limit) {
+      ListingLimit limit,
+      PinnedFiles pinned) {
+    this.pinned = pinned;
     this.foreignFolders = foreignFolders;
     this.within = new TreeSet<>(within);
     this.url = url;
@@ -86,7 +89,7 @@ final class ExternalFileLister {
     ForeignFolderCheck foreign = lookAbove(store, unlisted, globFrom);
     List<Listed> listed =
         FolderMarkers.listWhole(
-            () -> listOnce(store, unlisted, globFrom, foreign, limit),
+            () -> listOnce(store, unlisted, globFrom, foreign, limit, pinned),
             each -> each.file().url(),
             folders -> requireComplete(store, folders));
     requireNoLogAbove(store, urls, globFrom);
@@ -118,7 +121,7 @@ final class ExternalFileLister {
     List<StoredObject> files =
         FolderMarkers.listWhole(
             () -> {
-              tries.add(new ExternalFileLister(store, url, folders, foreign, limit));
+              tries.add(new ExternalFileLister(store, url, folders, foreign, limit, pinned));
               tries.getLast().list(url.length());
               return List.copyOf(tries.getLast().found.values());
             },
@@ -191,10 +194,12 @@ final class ExternalFileLister {
       List<String> urls,
       int globFrom,
       ForeignFolderCheck foreign,
-      ListingLimit limit) {
+      ListingLimit limit,
+      PinnedFiles pinned) {
     List<Listed> files = new ArrayList<>();
     for (String url : urls) {
-      ExternalFileLister lister = new ExternalFileLister(store, url, List.of(), foreign, limit);
+      ExternalFileLister lister =
+          new ExternalFileLister(store, url, List.of(), foreign, limit, pinned);
       lister.list(globFrom);
       if (lister.found.isEmpty()) {
         throw PinnedFiles.noFiles(url);
@@ -209,7 +214,7 @@ final class ExternalFileLister {
   private void list(int globFrom) {
     Matcher wildcard = FileGlob.WILDCARD.matcher(url);
     boolean isGlob = wildcard.find(endOfLiteralFolders(store, url, globFrom));
-    store.findFile(url).ifPresent(file -> found.put(url, file));
+    store.findFile(url).filter(pinned::shows).ifPresent(file -> found.put(url, file));
     if (found.isEmpty()) {
       String folder =
           isGlob ? url.substring(0, url.lastIndexOf('/', wildcard.start()) + 1) : url + "/";
@@ -218,7 +223,9 @@ final class ExternalFileLister {
           folder, prefix, new FileGlob(isGlob ? url.substring(folder.length()) : "**"), isGlob);
     }
     foreignFolders.requireNoneOf(found.navigableKeySet());
-    DuplicateFileCheck.requireNone(store, found);
+    if (pinned.isRead()) {
+      DuplicateFileCheck.requireNone(store, found);
+    }
   }
 
   private void listMatches(String folder, String prefix, FileGlob glob, boolean isGlob) {
@@ -319,6 +326,7 @@ final class ExternalFileLister {
     String nearest = within.floor(file.url());
     return (within.isEmpty() || (nearest != null && file.url().startsWith(nearest)))
         && names.matcher(path).matches()
+        && pinned.shows(file)
         && (file.size() > 0 || countsIfEmpty(path));
   }
 

@@ -1,16 +1,11 @@
 package io.stowage.coordinator.external;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.hash.Hashing;
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
-import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Table;
-import io.stowage.storage.external.FolderMarkers;
 import java.util.List;
 import java.util.Optional;
 
@@ -55,20 +50,8 @@ public interface ExternalTable {
   /** The start of the line of EXPLAIN that changes whenever the files that a query reads do. */
   String FINGERPRINT = "Fingerprint of the files: ";
 
-  /** The start of the line that tells a night a hash of each file's URL. */
-  String URL_HASHES = "Hashes of the files' URLs: ";
-
   /** The start of the note that tells an Iceberg table's UUID. */
   String UUID_NOTE = "The Iceberg table has the UUID ";
-
-  /** A COPY's files get other names each time, so their folder stands for them. */
-  static int hashOf(String url) {
-    String known =
-        FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url))
-            ? url.substring(0, url.lastIndexOf('/'))
-            : url;
-    return Hashing.murmur3_32_fixed().hashString(known, UTF_8).asInt();
-  }
 
   static Optional<String> noteIn(String line) {
     return line.startsWith(NOTE) ? Optional.of(line.substring(NOTE.length())) : Optional.empty();

@@ -15,11 +15,9 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
-import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -36,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -59,7 +58,7 @@ public final class ExternalTableResolver {
 
   private List<Scan> scans = List.of();
   private Optional<NightListing> listing = Optional.empty();
-  private boolean notesUrlHashes;
+  private Supplier<Set<String>> hiddenFiles = Set::of;
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
@@ -174,57 +173,16 @@ public final class ExternalTableResolver {
         // Its columns can change while its files stay the same.
         hasher.putString(table.table().fields().toString(), UTF_8);
       }
-      table.files(scan).forEach(file -> putVersion(hasher, file));
+      table
+          .files(scan)
+          .forEach(file -> hasher.putString(file.object() + " " + file.deletes(), UTF_8));
     }
     return scans.isEmpty() ? "" : ExternalTable.FINGERPRINT + hasher.hash() + "\n";
   }
 
-  static void putVersion(Hasher hasher, ExternalFile file) {
-    hasher.putString(file.object() + " " + file.deletes(), UTF_8);
-  }
-
-  /** Adds lines to the {@link #notes}, by which a night tells its files apart. */
-  public void noteUrlHashes() {
-    notesUrlHashes = true;
-  }
-
-  /** It leaves out the files of Iceberg tables, whose names change with each write. */
-  private String urlHashes() {
-    return urlHashesOf(
-        scans.stream()
-            .flatMap(
-                scan -> {
-                  ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
-                  return table instanceof IcebergExternalTable
-                      ? Stream.empty()
-                      : table.files(scan).stream();
-                })
-            .map(ExternalFile::object));
-  }
-
-  /**
-   * The oldest come first in a file system, whose versions are times. S3's stay in the order of
-   * their names.
-   */
-  static String urlHashesOf(Stream<StoredObject> files) {
-    return files
-        .sorted(Comparator.comparing(file -> ExternalUrls.isS3(file.url()) ? "" : file.version()))
-        .map(file -> Integer.toHexString(ExternalTable.hashOf(file.url())))
-        .collect(Collectors.joining(" ", ExternalTable.URL_HASHES, "\n"));
-  }
-
-  private String contents() {
-    StringBuilder lines = new StringBuilder();
-    for (Scan scan : scans) {
-      ExternalTable table = Objects.requireNonNull(opened.get(scan.table()));
-      if (!(table instanceof IcebergExternalTable)) {
-        lines.append(
-            ContentFingerprint.lineFor(
-                table.source().location(),
-                table.files(scan).stream().map(ExternalFile::object).toList()));
-      }
-    }
-    return lines.toString();
+  /** Has all folders and globs that are opened from now on pass over some URLs. */
+  public void hide(Supplier<Set<String>> urls) {
+    hiddenFiles = Suppliers.memoize(urls::get);
   }
 
   /** The lines of EXPLAIN that say what was decided about the files. */
@@ -234,8 +192,7 @@ public final class ExternalTableResolver {
                 new TreeMap<>(opened).values().stream().flatMap(table -> table.notes().stream()))
             .map(note -> ExternalTable.NOTE + note.replaceAll("\\R", " ") + "\n")
             .collect(Collectors.joining())
-        + fingerprint()
-        + (notesUrlHashes ? urlHashes() + contents() : "");
+        + fingerprint();
   }
 
   /** What the client should hear about how the files are read. */
@@ -327,7 +284,8 @@ public final class ExternalTableResolver {
     List<String> urls = urlsOf(call);
     Location location = locationOf(call);
     PinnedFiles files =
-        listings.computeIfAbsent(location.option(Location.ENDPOINT), _ -> new PinnedFiles());
+        listings.computeIfAbsent(
+            location.option(Location.ENDPOINT), _ -> new PinnedFiles(hiddenFiles.get(), true));
     return CancellableIo.call(
         () ->
             pruned(call, location, urls, files, nanos)

@@ -38,6 +38,32 @@ final class PinnedFiles {
   private final SortedMap<String, StoredObject> files = new TreeMap<>();
   private final List<Scope> scopes = new ArrayList<>();
 
+  private final Set<String> hidden;
+  private final boolean isRead;
+
+  /** {@code hidden} are the URLs of files that count as missing. */
+  PinnedFiles(Set<String> hidden, boolean isRead) {
+    this.hidden = hidden;
+    this.isRead = isRead;
+  }
+
+  PinnedFiles() {
+    this(Set.of(), true);
+  }
+
+  /** For files that may be copies of each other, since they are only listed. */
+  static PinnedFiles neverRead() {
+    return new PinnedFiles(Set.of(), false);
+  }
+
+  boolean isRead() {
+    return isRead;
+  }
+
+  boolean shows(StoredObject file) {
+    return !hidden.contains(file.url());
+  }
+
   static StowageException noFiles(String url) {
     return new StowageException(SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
   }

@@ -6,8 +6,11 @@ import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.nightrecord.NightCall;
+import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.NightCommand;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.admission.AdmissionQueue;
@@ -22,6 +25,7 @@ import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.catalogclient.SharedFileLists;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
+import io.stowage.coordinator.external.ExportStates;
 import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
@@ -330,6 +334,20 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   /** What past jobs of all coordinators wanted from layouts. */
   public WorkloadProfileUpdater workload() {
     return context.workload();
+  }
+
+  @Override
+  public NightReply callNight(JobSettings jobSettings, NightCall call) {
+    UserIdentity user = jobSettings.user();
+    if (call instanceof NightCall.NightChange) {
+      return context.catalog().call(new NightCommand(user, jobSettings.scope(), call));
+    }
+    NightReply reply = context.catalog().call(new CatalogQuery.ReadNights(user, call));
+    return call instanceof NightCall.ReadTimelines
+        ? ExportStates.filledInto(
+            (NightReply.Timelines) reply,
+            () -> context.catalog().call(new CatalogQuery.ListLocations(user)))
+        : reply;
   }
 
   @Override

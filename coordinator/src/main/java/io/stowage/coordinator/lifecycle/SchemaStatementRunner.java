@@ -2,9 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
-import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.JobRecord;
-import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.schema.TransactionCommitter;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -78,36 +76,9 @@ record SchemaStatementRunner(
       drop.names().stream().filter(PgCatalogDatabase::hasRelation).forEach(this::requireStored);
     }
     return request.statement() instanceof SqlStatement.CreateView create
-        ? creation(create, snapshot)
+        ? new SchemaCommand.CreateView(bind(create, snapshot), create.orReplace())
         : new FunctionSignatureCheck(context, request)
             .checked(((SqlStatement.ChangeSchema) request.statement()).command());
-  }
-
-  /** A night's rerun says of which views it may discard the columns. */
-  private SchemaCommand creation(SqlStatement.CreateView create, PlanningSnapshot snapshot) {
-    boolean isRerun =
-        create.orReplace()
-            && create.function().isEmpty()
-            && request
-                .jobSettings()
-                .receipt()
-                .filter(
-                    it ->
-                        it.discardable()
-                            .contains(
-                                ReceiptRequest.anyStateOf(JobReceipt.COLUMNS + create.view())))
-                .isPresent();
-    var bound =
-        isRerun
-            ? new SqlStatement.CreateView(
-                create.text(),
-                create.view(),
-                false,
-                create.columns(),
-                create.query(),
-                Optional.empty())
-            : create;
-    return new SchemaCommand.CreateView(bind(bound, snapshot), create.orReplace(), isRerun);
   }
 
   private View bind(SqlStatement.CreateView create, PlanningSnapshot snapshot) {

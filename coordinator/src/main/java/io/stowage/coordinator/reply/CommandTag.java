@@ -67,6 +67,7 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case SqlStatement.SetSetting _ -> plain("SET");
       case SqlStatement.ResetSetting _ -> plain("RESET");
       case SqlStatement.ShowSetting _ -> plain("SHOW");
+      case SqlStatement.CallNight _ -> plain("NIGHT");
       case SqlStatement.Begin _ -> plain("BEGIN");
       case SqlStatement.Commit _ -> plain("COMMIT");
       case SqlStatement.Rollback _ -> plain("ROLLBACK");

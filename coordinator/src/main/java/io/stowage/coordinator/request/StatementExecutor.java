@@ -1,8 +1,11 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.nightrecord.NightCall;
+import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
@@ -49,6 +52,11 @@ public interface StatementExecutor {
   long lastRevocationOf(UserIdentity user);
 
   SessionWorkspaces workspaces();
+
+  /** Reads or changes the record of the user's nights. */
+  default NightReply callNight(JobSettings jobSettings, NightCall call) {
+    throw new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "no nights are recorded here");
+  }
 
   /** Whether a job that came just now would probably wait long, or be refused. */
   boolean isCrowded();

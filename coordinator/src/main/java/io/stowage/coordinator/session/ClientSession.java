@@ -483,6 +483,9 @@ public final class ClientSession implements AutoCloseable {
       }
       // Prepared statements and cursors are kept by the gateway, which works on them itself.
       case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
+      case SqlStatement.CallNight night -> {
+        return new NightStatement(executor, transaction).run(night);
+      }
       case SqlStatement.ShowSetting show -> {
         return new StatementReply.Rows(settings.show(show));
       }

@@ -53,6 +53,9 @@ record SessionBinder(
   }
 
   StatementDescription bind(SqlStatement statement, List<Optional<DataType>> declared) {
+    if (statement instanceof SqlStatement.CallNight) {
+      return NightStatement.DESCRIPTION;
+    }
     if (statement instanceof SqlStatement.ShowSetting show) {
       return StatementDescription.ofResult(SessionSettings.fields(show));
     }

@@ -191,6 +191,18 @@ final class TransactionBlock {
     writes.recordRollbackAs(number);
   }
 
+  /**
+   * Makes it the branch of a night's mend, which COMMIT publishes even if no statement has written.
+   */
+  void openBranch() {
+    if (state != State.OPEN || hasKey() || settings.isReadOnly()) {
+      throw new StowageException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          "a night is mended between BEGIN and COMMIT, without a job key");
+    }
+    writes.openBranch();
+  }
+
   /** Whether it is open, and has had no job. */
   boolean isWithoutWork() {
     return isOpen() && !writes.hasStarted();

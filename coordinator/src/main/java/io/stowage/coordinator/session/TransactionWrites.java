@@ -42,6 +42,7 @@ final class TransactionWrites {
   private Optional<TransactionSending> sending = Optional.empty();
   private long startedAtNanos;
   private boolean hasReadCatalogs;
+  private boolean isBranch;
 
   /** The first write that was told the failure of the key's job, and stands for those after it. */
   private Optional<SqlStatement> refusedWrite = Optional.empty();
@@ -156,6 +157,14 @@ final class TransactionWrites {
     hasReadCatalogs = true;
   }
 
+  void openBranch() {
+    if (sending.isEmpty()) {
+      beginAfter(Optional.empty());
+    }
+    workspace.slot().open();
+    isBranch = true;
+  }
+
   StatementReply run(StatementRequest sent) {
     SqlStatement statement = sent.statement();
     sent.jobSettings().key().ifPresent(this::adopt);
@@ -185,7 +194,7 @@ final class TransactionWrites {
     if (hasReadCatalogs) {
       replay().ifPresent(TransactionReplay::noteReadAnew);
     }
-    if (!fingerprint.isEmpty() || isReplay()) {
+    if (!fingerprint.isEmpty() || isReplay() || isBranch) {
       long transaction = workspace.slot().number();
       try {
         sending.orElseThrow().commit(settings.withKey(key), fingerprint.finish());

@@ -1,9 +1,13 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.NightReader;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.nightrecord.StepId;
+import io.stowage.catalog.nightrecord.StepLabel;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -20,6 +24,7 @@ import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.systemtables.SystemTableSources;
 import io.stowage.coordinator.workload.LayoutUsageRecorder;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.PlanningClock;
@@ -38,6 +43,7 @@ import io.stowage.sql.analyzer.RandomValuePlanner;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -130,18 +136,22 @@ public final class StatementPlanner {
       // A fault may cost time, but must not have a job refused that was accepted.
       snapshot.external().allowSlowPlanning();
     }
-    if (request.jobSettings().receipt().isPresent()) {
-      snapshot.external().noteUrlHashes();
-    }
-    Optional<NightListing> listing =
-        request.jobSettings().receipt().flatMap(NightListing::askedForBy);
-    if (listing.isPresent()
+    Optional<ReceiptRequest> receipt = request.jobSettings().receipt();
+    receipt
+        .flatMap(StepLabel::of)
+        .ifPresent(
+            label ->
+                snapshot
+                    .external()
+                    .hide(() -> hiddenFilesOf(label.step(), request.jobSettings().user())));
+    if (receipt.filter(it -> it.label().equals(NightListing.LABEL)).isPresent()
         && statement instanceof SqlStatement.Explain explain
         && !explain.analyze()) {
-      snapshot.external().listOnly(listing.get());
+      var listing = new NightListing();
+      snapshot.external().listOnly(listing);
       var _ = new MaterializedViews(snapshot).bind(explain.statement(), request.parameters());
       return PlannedStatement.withKnownResult(
-          Optional.empty(), AttemptResult.of(StatementRows.plan(listing.get().text())));
+          Optional.empty(), AttemptResult.of(StatementRows.plan(listing.text())));
     }
     if (statement instanceof SqlStatement.ChangeIndex index) {
       return new ChangeIndexPlanner(catalog, snapshot, index)
@@ -209,6 +219,7 @@ public final class StatementPlanner {
           SqlStatement.SetSetting _,
           SqlStatement.ResetSetting _,
           SqlStatement.ShowSetting _,
+          SqlStatement.CallNight _,
           SqlStatement.Begin _,
           SqlStatement.Commit _,
           SqlStatement.Rollback _,
@@ -222,6 +233,14 @@ public final class StatementPlanner {
     boolean willRun =
         !(request.statement() instanceof SqlStatement.Explain explain) || explain.analyze();
     return new JobGroupChooser(catalog, snapshot, willRun);
+  }
+
+  private Set<String> hiddenFilesOf(StepId step, UserIdentity user) {
+    return Set.copyOf(
+        new NightReader(catalog, user)
+            .step(step)
+            .map(it -> it.inputs().hiddenFiles())
+            .orElse(List.of()));
   }
 
   private void planAgainst(PlanningSnapshot regrouped) {
@@ -241,10 +260,7 @@ public final class StatementPlanner {
   private LogicalQuery bindInGroup(SqlStatement.Planned statement, StatementRequest request) {
     LogicalQuery bound = new MaterializedViews(snapshot).bind(statement, request.parameters());
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
-    request
-        .jobSettings()
-        .receipt()
-        .ifPresent(it -> new UnseenSubpartitionGuard(it.unseen(), snapshot.tables()).check(bound));
+
     if (statement instanceof SqlStatement.CreateTableAs
         && !snapshot.external().opened().isEmpty()) {
       requireShortNames(((LogicalWrite) bound.root().operator()).fields());

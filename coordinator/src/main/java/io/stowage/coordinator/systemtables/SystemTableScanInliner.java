@@ -39,6 +39,8 @@ public final class SystemTableScanInliner {
               AdviceSystemTable.TABLE,
               LocationsSystemTable.TABLE,
               ReceiptsSystemTable.TABLE,
+              NightSystemTables.NIGHTS,
+              NightSystemTables.STEPS,
               HistorySystemTables.TABLE_HISTORY,
               HistorySystemTables.TOTALS,
               HistorySystemTables.BACKUPS,

@@ -78,11 +78,6 @@ public final class SubpartitionPruning {
     return test(scan, table, true);
   }
 
-  /** Whether a row of a subpartition with one of these values could pass the scan's filter. */
-  public static boolean mayPassAny(Scan scan, Table table, List<Value> values) {
-    return mayPass(scan, table, values).map(passing -> !passing.isEmpty()).orElse(true);
-  }
-
   /** Those of these subpartitions whose rows could pass the filter. Empty if it cannot be told. */
   public static Optional<Set<Value>> mayPass(Scan scan, Table table, List<Value> values) {
     return passing(scan, table, values, false);

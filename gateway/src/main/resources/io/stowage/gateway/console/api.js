@@ -2,7 +2,11 @@
 
 export const currentUser = () => sessionStorage.getItem('user');
 
-export const logOut = () => call('DELETE', 'api/tokens').finally(() => sessionStorage.clear());
+// A request may ask the coordinator to wait for 20 s.
+const TIMEOUT_MS = 30_000;
+const LOGOUT_TIMEOUT_MS = 3000;
+
+export const logOut = () => call('DELETE', 'api/tokens', undefined, undefined, LOGOUT_TIMEOUT_MS).finally(() => sessionStorage.clear());
 
 export async function logIn(user, password) {
   const credentials = btoa(String.fromCharCode(...new TextEncoder().encode(`${user}:${password}`)));
@@ -36,9 +40,9 @@ function toObject(columns, row) {
   return Object.fromEntries(columns.map(({ name, type }, i) => [name, convert(type, row[i])]));
 }
 
-async function call(method, path, body, authorization = `Bearer ${sessionStorage.getItem('token')}`) {
+async function call(method, path, body, authorization = `Bearer ${sessionStorage.getItem('token')}`, timeout = TIMEOUT_MS) {
   const headers = { Authorization: authorization, 'Content-Type': 'application/json' };
-  const response = await fetch(path, { method, headers, body: JSON.stringify(body) }).catch(() => {
+  const response = await fetch(path, { method, headers, body: JSON.stringify(body), signal: AbortSignal.timeout(timeout) }).catch(() => {
     throw new Error('The coordinator does not answer. What you see may be out of date.');
   });
   if (response.status === 401) sessionStorage.clear();

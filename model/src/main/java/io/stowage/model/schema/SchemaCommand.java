@@ -17,8 +17,8 @@ public sealed interface SchemaCommand {
   /**
    * The catalog gives the view its version.
    *
-   * @param mayChangeColumns for a night's rerun. The views over it then fare as over a replaced
-   *     table.
+   * @param mayChangeColumns only in older logs, for a night's rerun. The views over it then fare as
+   *     over a replaced table.
    */
   record CreateView(View view, boolean orReplace, boolean mayChangeColumns)
       implements SchemaCommand {

@@ -29,6 +29,9 @@ final class SessionStatementParser {
         switch (verb.value()) {
           case "set" -> set();
           case "reset" -> new SqlStatement.ResetSetting(text, settingOrAll(), false);
+          case "night" ->
+              new SqlStatement.CallNight(
+                  text, tokens.take(SqlToken.Kind.STRING, "what stowage run gives it").value());
           case "show" -> new SqlStatement.ShowSetting(text, settingOrAll());
 
           case "begin", "start" -> begin();

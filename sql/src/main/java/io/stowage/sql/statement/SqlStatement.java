@@ -367,6 +367,9 @@ public sealed interface SqlStatement {
   /** SHOW; without a name, SHOW ALL. */
   record ShowSetting(String text, Optional<String> name) implements SqlStatement {}
 
+  /** NIGHT, by which {@code stowage run} reads and writes the record of its night. */
+  record CallNight(String text, String call) implements SqlStatement {}
+
   /** A statement about prepared statements or cursors. */
   record OnConnection(String text, ConnectionCommand command) implements SqlStatement {}
 
@@ -418,7 +421,8 @@ public sealed interface SqlStatement {
       case ChangeSecondLayout alter -> Optional.of(alter.table());
       case CopyToLocation _, WriteToIceberg _ -> Optional.empty();
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
-      case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
+      case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _, CallNight _ ->
+          Optional.empty();
       case Administer _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Optional.empty();
     };
   }
@@ -476,7 +480,8 @@ public sealed interface SqlStatement {
       case Explain explain -> explain.statement().reads();
       case CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();
-      case ShowSetting _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Set.of();
+      case ShowSetting _, CallNight _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ ->
+          Set.of();
     };
   }
 

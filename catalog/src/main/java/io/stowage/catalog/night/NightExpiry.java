@@ -1,0 +1,74 @@
+package io.stowage.catalog.night;
+
+import io.stowage.catalog.nightrecord.Night;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Ends the records of old nights, a little with each command of a run. The name stays for much
+ * longer, so that running it again is refused and repeats no append.
+ */
+record NightExpiry(NightStore store) {
+  private static final Duration KEPT = Duration.ofDays(35);
+  private static final Duration NAME_KEPT = Duration.ofDays(400);
+  private static final long MOST_BYTES_PER_USER = 1L << 30;
+  private static final int KEYS_PER_COMMAND = 4000;
+
+  /** Makes room for a night that is running, and throws if it is too large by itself. */
+  void makeRoomFor(Night running, long now) {
+    Optional<Night> old =
+        store
+            .oldestFirst(false)
+            .findFirst()
+            .filter(night -> night.seenAt() + KEPT.toMillis() < now && night.id() != running.id());
+    if (store.bytesOf(running.user()) > MOST_BYTES_PER_USER) {
+      old =
+          store
+              .oldestFirst(false)
+              .filter(night -> night.user().equals(running.user()) && night.id() != running.id())
+              .findFirst();
+      if (old.isEmpty()) {
+        throw new StowageException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the record of this night has passed 1 GB; divide its files among several nights");
+      }
+    }
+    old.ifPresent(this::expire);
+    store
+        .oldestFirst(true)
+        .findFirst()
+        .filter(night -> night.seenAt() + NAME_KEPT.toMillis() < now)
+        .ifPresent(store::remove);
+    store.halfRemoved().ifPresent(this::removeParts);
+  }
+
+  private void expire(Night night) {
+    store.charge(night, -store.bytesOf(night));
+
+    store.put(night.withoutFiles().reporting(Night.EXPIRED, night.seenAt()));
+    store.setHalfRemoved(night.id(), true);
+  }
+
+  private void removeParts(long night) {
+    long left = KEYS_PER_COMMAND - store.removeSteps(night, KEYS_PER_COMMAND);
+    List<String> names =
+        Stream.concat(store.namesWrittenBy(night, false), store.namesWrittenBy(night, true))
+            .limit(left)
+            .toList();
+    for (String name : names) {
+      store
+          .writes(name, 0)
+          .takeWhile(
+              write ->
+                  store.night(write.step().night()).filter(author -> !author.isExpired()).isEmpty())
+          .toList()
+          .forEach(write -> store.remove(name, write));
+      store.forgetWriter(night, name);
+    }
+    store.setHalfRemoved(night, names.size() == left);
+  }
+}

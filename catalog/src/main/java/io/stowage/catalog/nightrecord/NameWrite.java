@@ -1,0 +1,126 @@
+package io.stowage.catalog.nightrecord;
+
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.WriteExtent;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * One entry of a name's timeline. From the time that a night first writes a name, the catalog lists
+ * all writes to it, so that applying them in order gives what the name means now. Neighbouring
+ * writes outside nights share an entry. A mend rewrites the end of the list.
+ *
+ * @param at rises along the timeline, and is a number of the catalog's sequence
+ * @param states as in a receipt. A state within a mend was never published.
+ * @param extent SUBPARTITION, ALL_ROWS and OBJECT only if the write is known not to have used what
+ *     it replaced
+ * @param original the published states between which it was made, if a mend has carried it over
+ * @param replacedDefinition of the view or schema that had the name, since no history keeps that
+ */
+public record NameWrite(
+    long at,
+    WriteAuthor author,
+    StateChange states,
+    WriteExtent extent,
+    TouchedUnits units,
+    Optional<StateChange> original,
+    ByteString replacedDefinition) {
+  /** The position after all writes. */
+  public static final long END = Long.MAX_VALUE;
+
+  /**
+   * {@code doneAt} is when it was first published, and {@code asIs} if the user has let it pass the
+   * writes before it.
+   */
+  public record WriteAuthor(StepId step, long job, long doneAt, boolean asIs) {}
+
+  /** The states on both sides of a write. */
+  public record StateChange(String before, String after) {}
+
+  /** The first part of a state, which is the id of its object. */
+  public static long idIn(String state) {
+    return state.isEmpty() ? ObjectIds.NONE : Long.parseLong(state.replaceFirst("\\D.*", ""));
+  }
+
+  public static boolean isOutside(String name) {
+    return JobReceipt.isExport(name) || name.startsWith(JobReceipt.OUTSIDE);
+  }
+
+  /** A text that changes whenever a timeline does. */
+  public static String revisionOf(List<NameWrite> timeline) {
+    return timeline.isEmpty() ? "none" : timeline.getLast().at + ":" + timeline.getLast().after();
+  }
+
+  public String before() {
+    return states.before;
+  }
+
+  public String after() {
+    return states.after;
+  }
+
+  public StepId step() {
+    return author.step;
+  }
+
+  /** Whether what it leaves does not depend on the rows that it found. */
+  public boolean startsAfresh() {
+    return extent == WriteExtent.OBJECT || extent == WriteExtent.ALL_ROWS;
+  }
+
+  /** Whether it may have changed more than rows. */
+  public boolean redefines() {
+    return extent == WriteExtent.OBJECT || extent == WriteExtent.DEFINITION;
+  }
+
+  public NameWrite placedAt(long other) {
+    return new NameWrite(other, author, states, extent, units, original, replacedDefinition);
+  }
+
+  public NameWrite between(String before, String after) {
+    return new NameWrite(
+        at, author, new StateChange(before, after), extent, units, original, replacedDefinition);
+  }
+
+  public NameWrite with(TouchedUnits other) {
+    return new NameWrite(at, author, states, extent, other, original, replacedDefinition);
+  }
+
+  public NameWrite with(WriteAuthor other) {
+    return new NameWrite(at, other, states, extent, units, original, replacedDefinition);
+  }
+
+  /** One write with the effect of this and the next. */
+  public NameWrite then(NameWrite next) {
+    return new NameWrite(
+        at,
+        next.author,
+        new StateChange(before(), next.after()),
+        extentWith(next),
+        units.then(next.units),
+        Optional.empty(),
+        replacedDefinition);
+  }
+
+  private WriteExtent extentWith(NameWrite next) {
+    Set<WriteExtent> both = EnumSet.of(extent, next.extent);
+    if (extent == WriteExtent.OBJECT
+        || (next.extent == WriteExtent.OBJECT && extent != WriteExtent.DEFINITION)) {
+      return WriteExtent.OBJECT;
+    }
+    return Stream.of(
+            WriteExtent.DEFINITION,
+            WriteExtent.ALL_ROWS,
+            WriteExtent.EDIT,
+            WriteExtent.SUBPARTITION,
+            WriteExtent.APPEND)
+        .filter(both::contains)
+        .findFirst()
+        .orElse(WriteExtent.NONE);
+  }
+}

@@ -1,0 +1,341 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.stowage.catalog.job.JobReceipt;
+import io.stowage.catalog.nightrecord.NameWrite;
+import io.stowage.catalog.nightrecord.NightStep;
+import io.stowage.catalog.nightrecord.StepId;
+import io.stowage.catalog.nightrecord.TouchedUnits;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * Decides which steps a run sends.
+ *
+ * <p>A step that is done is kept if it would find what it has read. Any other runs on its names as
+ * they are at its place in their timelines. If that cannot be arranged, the step on whose account
+ * it runs is held back as stale, with all that depend on it, and the planner tries again without
+ * them.
+ */
+final class MendPlanner {
+  private final NightSteps steps;
+  private final NightSeries series;
+  private final RerunRequest request;
+  private final MendDecisions decisions;
+  private final OutsideEffects outside;
+  private final Set<NightMember> forced;
+  private final Map<String, WantedTimeline> timelines = new TreeMap<>();
+
+  /** The running steps whose names the files do not tell. */
+  private final Set<NightMember> borrowed = new HashSet<>();
+
+  MendPlanner(
+      NightSteps steps,
+      RerunRequest request,
+      Set<NightMember> forced,
+      MendDecisions decisions,
+      OutsideEffects outside) {
+    this.steps = steps;
+    this.series = steps.series();
+    this.request = request;
+    this.forced = forced;
+    this.decisions = decisions;
+    this.outside = outside;
+  }
+
+  /** Fills the decisions, and returns how the names that running steps use are to be replayed. */
+  List<NameReplay> plan() {
+    for (NightMember step : steps.members()) {
+      if (step.recorded.filter(it -> it.progress().inDoubt()).isPresent()
+          && !forced.contains(step)) {
+        decisions.heldBack.put(step, Optional.empty());
+      }
+    }
+    series.read(
+        steps.members().stream()
+            .flatMap(
+                step ->
+                    Stream.concat(
+                        step.names().stream(),
+                        step.result().stream().flatMap(it -> it.reads().keySet().stream())))
+            .distinct()
+            .toList());
+    while (!tryToPlan()) {
+      decisions.startOver();
+    }
+    return timelines.values().stream()
+        .filter(it -> it.users.stream().anyMatch(decisions::runs))
+        .map(this::replayOf)
+        .toList();
+  }
+
+  private boolean tryToPlan() {
+    int edition = series.edition();
+    outside.catchUp();
+    arrangeTimelines();
+    for (int size = -1; size != decisions.size(); ) {
+      size = decisions.size();
+      decisions.obstacles.clear();
+      findChanges();
+      timelines.values().forEach(timeline -> replayOf(timeline).require());
+      List.copyOf(decisions.running.keySet()).forEach(outside::require);
+      if (borrowed.addAll(
+              decisions.running.keySet().stream()
+                  .filter(it -> it.own.isEmpty() || it.readsSystemTables())
+                  .toList())
+          || edition != series.edition()) {
+        return false;
+      }
+    }
+    if (!decisions.obstacles.stream().filter(this::insist).toList().isEmpty()) {
+      return false;
+    }
+    decisions.obstacles.forEach(this::holdBack);
+    return decisions.obstacles.isEmpty();
+  }
+
+  private void arrangeTimelines() {
+    for (NightMember step : steps.members()) {
+      if (step.own.orElseThrow().node().prerequisites().stream()
+          .map(steps.members()::get)
+          .anyMatch(decisions.heldBack::containsKey)) {
+        decisions.heldBack.putIfAbsent(step, Optional.empty());
+      }
+    }
+    ListMultimap<String, NightMember> users = ArrayListMultimap.create();
+    Stream.concat(steps.members().stream(), borrowed.stream())
+        .distinct()
+        .sorted(Comparator.comparingLong(it -> it.order))
+        .forEach(step -> namesOf(step).forEach(name -> users.put(name, step)));
+    series.read(users.keySet());
+    timelines.clear();
+    users
+        .keySet()
+        .forEach(
+            name ->
+                timelines.put(
+                    name,
+                    new WantedTimeline(
+                        series.timelineOf(name), users.get(name), steps, decisions)));
+  }
+
+  /** System tables must not show what later steps have done. */
+  private Set<String> namesOf(NightMember step) {
+    Set<String> names = step.names();
+    if (step.readsSystemTables() && borrowed.contains(step)) {
+      steps.members().stream()
+          .filter(later -> later.order > step.order)
+          .forEach(later -> names.addAll(later.mayWrite()));
+    }
+    return names;
+  }
+
+  private void findChanges() {
+    long lastWriteAt = 0;
+    for (NightMember step : steps.members()) {
+      if (!decisions.runs(step) && !decisions.heldBack.containsKey(step)) {
+        boolean seesNews = step.readsSystemTables() && lastWriteAt > step.doneAt();
+        reasonToRun(step)
+            .or(
+                () ->
+                    Optional.of("it reads system tables, which tell of the jobs before it")
+                        .filter(_ -> seesNews))
+            .ifPresent(
+                reason -> decisions.running.put(step, new MendDecisions.Demand(reason, step)));
+      }
+      if (step.job().isWrite() && !step.job().writesOutside()) {
+        lastWriteAt = Math.max(lastWriteAt, decisions.runs(step) ? Long.MAX_VALUE : step.doneAt());
+      }
+      if (!decisions.heldBack.containsKey(step) && (request.followsChanges() || !step.isDone())) {
+        requireOwnRows(step);
+      }
+    }
+  }
+
+  private void requireOwnRows(NightMember step) {
+    for (String name : step.plan.queried()) {
+      WantedTimeline timeline = timelineOf(name);
+      boolean feedsOthers =
+          !timeline.isWrittenBy(step)
+              || step.result()
+                  .filter(it -> it.reads().containsKey(name) && it.writes().size() > 1)
+                  .isPresent();
+      if (feedsOthers
+          && !decisions.asIs.containsEntry(step, name)
+          && timeline.isOverwrittenFor(
+              step, write -> request.followsChanges() || !write.step().equals(StepId.NOBODY))) {
+        decisions.obstacles.add(
+            new MendDecisions.Obstacle(
+                step,
+                new Staleness(Staleness.Cause.EDITED, name),
+                Optional.of(step).filter(replayOf(timeline)::mayRunAsIs)));
+      }
+    }
+  }
+
+  private Optional<String> reasonToRun(NightMember step) {
+    if (!step.isDone()) {
+      return Optional.of(
+          step.recorded
+              .map(NightStep::progress)
+              .filter(it -> it.job() != 0)
+              .map(it -> "job %d did not succeed".formatted(it.job()))
+              .orElse("this is its first run"));
+    }
+    if (forced.contains(step)) {
+      return Optional.of("--rerun names it");
+    }
+    if (decisions.asIs.containsKey(step)) {
+      return Optional.of("somebody has changed " + Collections.min(decisions.asIs.get(step)));
+    }
+    NightStep.StepResult result = step.result().orElseThrow();
+    return result.reads().entrySet().stream()
+        .flatMap(read -> changeOf(read.getKey(), read.getValue(), step).stream())
+        .findFirst()
+        .or(
+            () ->
+                step.names().stream()
+                    .filter(name -> hasAnotherPlace(timelineOf(name), step))
+                    .findFirst()
+                    .map("it must come earlier among the writes to %s"::formatted))
+        .or(
+            () ->
+                step.recorded.orElseThrow().plan().names().stream()
+                    .filter(
+                        name ->
+                            timelines.containsKey(name)
+                                && !result.reads().containsKey(name)
+                                && !step.ranAsIs(name)
+                                && hasComeOrGone(
+                                    timelineOf(name), step, !result.missing().contains(name)))
+                    .findFirst()
+                    .map("%s is not what it was"::formatted))
+        .or(
+            () ->
+                result.writes().stream()
+                    .filter(
+                        name ->
+                            request.followsChanges()
+                                && step.refreshes(name)
+                                && timelineOf(name).isFollowedByOthers(step))
+                    .findFirst()
+                    .map("somebody has changed %s"::formatted))
+        .or(() -> outside.changeFor(step, request.followsChanges()));
+  }
+
+  private static boolean hasAnotherPlace(WantedTimeline timeline, NightMember step) {
+    return timeline.isWrittenBy(step) && timeline.hasMovedUp(timeline.pointOf(step));
+  }
+
+  /** Another object may then have a name that the step has looked up. */
+  private boolean hasComeOrGone(WantedTimeline timeline, NightMember step, boolean existed) {
+    int point = timeline.pointOf(step);
+    if (timeline.isChanged(point)) {
+      return !timeline.existsAt(point).equals(Optional.of(existed));
+    }
+    return timeline.stateAt(point).isEmpty() == existed
+        && (request.followsChanges() || hasNewerOwnWrite(timeline, point, step));
+  }
+
+  private Optional<String> changeOf(String read, String then, NightMember step) {
+    String name = JobReceipt.describedBy(read).orElse(read);
+    WantedTimeline timeline = timelineOf(name);
+    int point = timeline.pointOf(step);
+    Optional<WantedTimeline.Slot> change = timeline.changeBefore(point);
+    if (change.isPresent()) {
+      return Optional.of(
+          "it depends on " + change.get().step().map(NightMember::title).orElse(name));
+    }
+    boolean isSame = (then + "#").startsWith(timeline.stateAt(point) + "#");
+    if (!isSame && !read.equals(name)) {
+      isSame =
+          then.contains("#")
+              && series.timelineOf(read).state().endsWith(then.substring(then.indexOf('#')))
+              && NameWrite.idIn(then)
+                  == NameWrite.idIn(
+                      series.timelineOf(read).state().replace(JobReceipt.UNKNOWN, ""));
+    }
+    if (!isSame && hasNewerOwnWrite(timeline, point, step)) {
+      return Optional.of("an earlier job has changed " + name);
+    }
+    int end = timeline.slots.size();
+    if (step.ranAsIs(name) && end > 0) {
+      isSame = timeline.othersWritesSince(step.doneAt(), 0, end).findAny().isEmpty();
+    } else if (isSame
+        && read.equals(name)
+        && !timeline.isWrittenBy(step)
+        && timeline.othersWritesSince(step.doneAt(), point, end).findAny().isPresent()) {
+      Set<Long> hidden = timeline.seriesUnitsFrom(point);
+      isSame =
+          timeline
+              .othersWritesSince(step.doneAt(), point, end)
+              .flatMap(write -> write.units().all().stream())
+              .allMatch(unit -> TouchedUnits.overlap(hidden, Set.of(unit)));
+    }
+    return isSame || !request.followsChanges()
+        ? Optional.empty()
+        : Optional.of("somebody has changed " + name);
+  }
+
+  private boolean hasNewerOwnWrite(WantedTimeline timeline, int point, NightMember step) {
+    return timeline.slots.subList(0, point).stream()
+        .flatMap(slot -> slot.write().stream())
+        .anyMatch(write -> steps.isOwn(write.step()) && write.author().doneAt() > step.doneAt());
+  }
+
+  /**
+   * Lets the step run on the name as it is, if the user has named its line, or if it only replaces
+   * what a query has stored. Says whether that is new.
+   */
+  private boolean insist(MendDecisions.Obstacle obstacle) {
+    String name = obstacle.why().name();
+    return obstacle
+        .remedy()
+        .filter(
+            step ->
+                step.refreshes(name)
+                    || (forced.contains(step)
+                        && request.forced().stream().anyMatch(step.job()::isAtLine)))
+        .filter(
+            step ->
+                decisions.asIs.put(
+                    step,
+                    NameWrite.isOutside(name) && !outside.writes(step, name)
+                        ? Staleness.FILES
+                        : name))
+        .isPresent();
+  }
+
+  private void holdBack(MendDecisions.Obstacle obstacle) {
+    NightMember root = decisions.rootOf(obstacle.step());
+    String reason =
+        Optional.ofNullable(decisions.running.get(root))
+                .filter(_ -> root.isDone())
+                .map(it -> it.reason() + ", but ")
+                .orElse("")
+            + obstacle.why()
+            + obstacle
+                .remedy()
+                .filter(it -> it.own.isPresent())
+                .map(it -> "; to go on as things are, add --rerun " + it.job().origin())
+                .orElse("");
+    decisions.heldBack.putIfAbsent(root, Optional.of(reason));
+  }
+
+  private NameReplay replayOf(WantedTimeline timeline) {
+    return new NameReplay(timeline, series, decisions);
+  }
+
+  private WantedTimeline timelineOf(String name) {
+    return Objects.requireNonNull(timelines.get(name));
+  }
+}

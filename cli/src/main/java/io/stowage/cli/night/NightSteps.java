@@ -1,0 +1,253 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
+import io.stowage.catalog.nightrecord.NameWrite;
+import io.stowage.catalog.nightrecord.NightStep;
+import io.stowage.catalog.nightrecord.StepId;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.PastTableName;
+import io.stowage.sql.lexer.IcebergTableReference;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The jobs of the present files as the steps of their night, and the recorded steps that they leave
+ * out.
+ */
+final class NightSteps {
+  /** They tell of the cluster or its past, which no mending makes untrue. */
+  private static final Pattern NOT_OF_OBJECTS =
+      Pattern.compile(
+          "system\\.(backups|job_receipts|jobs|load_history|locations|night_steps|nights|nodes|plans|pool_users|pools|repairs|stages|users|worker_load)");
+
+  private final NightSeries series;
+  private final List<NightMember> members = new ArrayList<>();
+  private final Map<Long, NightMember> byId = new HashMap<>();
+  private final Map<Long, NightStep> absent = new HashMap<>();
+  private final ListMultimap<String, NightStep> absentByFile;
+  private final Set<String> presentFiles = new HashSet<>();
+  private final List<String> turnedFiles;
+
+  NightSteps(
+      NightSeries series,
+      List<ScriptJob> jobs,
+      ClusterNames names,
+      Function<IcebergTableReference, IcebergIdentities.Identity> icebergTables,
+      FileOrder order) {
+    this.series = series;
+    List<String> digests = jobs.stream().map(job -> job.words() + names.contextOf(job)).toList();
+    SetMultimap<String, String> byFile = LinkedHashMultimap.create();
+    IntStream.range(0, jobs.size())
+        .forEach(job -> byFile.put(jobs.get(job).realPath(), digests.get(job)));
+    var matcher = new StepMatcher(series.ownSteps(), byFile);
+    byFile.keySet().forEach(file -> presentFiles.add(matcher.recordedPathOf(file)));
+    presentFiles.addAll(byFile.keySet());
+    List<Optional<NightStep>> recorded =
+        IntStream.range(0, jobs.size())
+            .mapToObj(job -> matcher.take(jobs.get(job).realPath(), digests.get(job)))
+            .toList();
+    series.ownSteps().forEach(step -> absent.put(step.id(), step));
+    long lastId = absent.keySet().stream().mapToLong(id -> id).max().orElse(0);
+    ToLongFunction<String> usualMillis =
+        timesOf(
+            recorded.stream().allMatch(it -> it.flatMap(NightStep::result).isPresent())
+                ? List.of()
+                : series.previousSteps());
+
+    var graph = JobDependencyGraph.of(jobs, names, icebergTables, order, series::existedBefore);
+    turnedFiles = graph.turnedFiles();
+    List<JobDependencyGraph.JobWithDependencies> nodes = graph.steps();
+    for (int given : graph.inOrder()) {
+      JobDependencyGraph.JobWithDependencies node = nodes.get(members.size());
+      Optional<NightStep> old = recorded.get(given);
+      ScriptObjectUse objects = graph.objects();
+      Map<String, List<SqlStatement>> changes =
+          Maps.toMap(
+              Sets.filter(objects.changedBy(given), NightSteps::isObject),
+              name -> objects.changesOf(given, name));
+      Set<String> read = objects.readBy(given);
+      long run = series.own().run();
+      var plan =
+          new NightStep.StepPlan(
+              node.job().realPath(),
+              digests.get(given),
+              node.job().title(),
+              members.size(),
+              node.awaited().stream().map(other -> members.get(other).id.step()).sorted().toList(),
+              Sets.union(read, changes.keySet()).stream().filter(NightSteps::isObject).toList(),
+              objects.rowsUsedBy(given).stream().filter(NightSteps::isObject).toList(),
+              old.map(it -> it.plan().firstRun()).orElse(run),
+              run,
+              old.filter(it -> it.result().isPresent())
+                  .map(it -> Math.max(1, it.progress().millis()))
+                  .orElseGet(() -> usualMillis.applyAsLong(node.job().title())));
+      boolean readsSystemTables =
+          node.job().isWrite()
+              && read.stream()
+                  .anyMatch(
+                      name ->
+                          ScriptObjectUse.mayBeSystemTable(name)
+                              && !NOT_OF_OBJECTS.matcher(name).matches());
+      var member =
+          new NightMember(
+              new StepId(series.own().id(), old.isPresent() ? old.get().id() : ++lastId),
+              NightMember.orderOf(series.ownRank(), members.size()),
+              plan,
+              old,
+              Optional.of(new NightMember.FileJob(node, changes, readsSystemTables)),
+              () -> Optional.of(node.job()));
+      members.add(member);
+      byId.put(member.id.step(), member);
+      absent.remove(member.id.step());
+    }
+    absentByFile = Multimaps.index(absent.values(), step -> step.plan().file());
+    placeLeftOutSteps();
+  }
+
+  /** Each follows the steps that ran before it and share a name with it. */
+  private void placeLeftOutSteps() {
+    Map<String, Long> lastRuns =
+        absent.values().stream()
+            .collect(
+                Collectors.toMap(it -> it.plan().file(), it -> it.plan().lastRun(), Math::max));
+    List<NightStep> leftOut =
+        absent.values().stream()
+            .filter(
+                it ->
+                    it.result().isPresent()
+                        && !presentFiles.contains(it.plan().file())
+                        && Objects.equals(lastRuns.get(it.plan().file()), it.plan().lastRun()))
+            .sorted(Comparator.comparingLong(it -> it.result().orElseThrow().firstDoneAt()))
+            .toList();
+    ListMultimap<String, NightMember> users = ArrayListMultimap.create();
+    members.stream()
+        .filter(_ -> !leftOut.isEmpty())
+        .forEach(member -> member.plan.names().forEach(name -> users.put(name, member)));
+    Map<String, Integer> places = new HashMap<>();
+    int count = 0;
+    for (NightStep step : leftOut) {
+      var id = new StepId(series.own().id(), step.id());
+      int place =
+          step.plan().names().stream()
+              .flatMap(
+                  name ->
+                      Stream.concat(
+                          Stream.of(places.getOrDefault(name, -1)),
+                          users.get(name).stream()
+                              .filter(user -> ranBefore(user, id, 0))
+                              .map(user -> user.plan.position())))
+              .max(Comparator.naturalOrder())
+              .orElse(-1);
+      step.plan().names().forEach(name -> places.put(name, place));
+      byId.put(
+          step.id(),
+          series.recordedMember(
+              id,
+              NightMember.orderOf(series.ownRank(), place) + (long) NightMember.STRIDE * ++count,
+              step));
+    }
+  }
+
+  /**
+   * A job whose words have changed, as by a parameter, is known by its place, or else by its table.
+   */
+  private static ToLongFunction<String> timesOf(List<NightStep> earlier) {
+    UnaryOperator<String> tableOf = title -> title.replaceFirst(" \\(.*", "");
+    Map<String, Long> millis = new HashMap<>();
+    for (NightStep step : Iterables.filter(earlier, it -> it.result().isPresent())) {
+      Stream.of(step.plan().title(), tableOf.apply(step.plan().title()))
+          .forEach(key -> millis.put(key, Math.max(1, step.progress().millis())));
+    }
+    return title -> millis.getOrDefault(title, millis.getOrDefault(tableOf.apply(title), 0L));
+  }
+
+  private static boolean isObject(String name) {
+    return !(ObjectNames.isProvidedBySystem(name)
+        || ObjectNames.isTemporary(name)
+        || NameWrite.isOutside(name)
+        || PastTableName.isOne(name)
+        || ExternalTableName.parse(name).isPresent());
+  }
+
+  NightSeries series() {
+    return series;
+  }
+
+  /** Each comes after those that it waits for. */
+  List<NightMember> members() {
+    return members;
+  }
+
+  List<String> turnedFiles() {
+    return turnedFiles;
+  }
+
+  /** Of another night, only if its steps have been read. */
+  Optional<NightMember> member(StepId id) {
+    return isOwn(id) ? Optional.ofNullable(byId.get(id.step())) : series.otherMember(id);
+  }
+
+  boolean isOwn(StepId id) {
+    return id.night() == series.own().id();
+  }
+
+  /** Whether the step has been corrected or removed, while its file is still among the night's. */
+  boolean isWithdrawn(StepId id) {
+    return absentStep(id).filter(step -> presentFiles.contains(step.plan().file())).isPresent();
+  }
+
+  /** Whether a step that is not done has come into the files since a withdrawn one left them. */
+  boolean mayCorrect(NightMember member, StepId old) {
+    return isWithdrawn(old)
+        && !member.isDone()
+        && member.plan.firstRun() > absentStep(old).orElseThrow().plan().lastRun();
+  }
+
+  /** A step that the files no longer have keeps its place after the steps that ran before it. */
+  boolean ranBefore(NightMember member, NameWrite ofAbsentStep) {
+    return ranBefore(member, ofAbsentStep.step(), ofAbsentStep.author().doneAt());
+  }
+
+  private boolean ranBefore(NightMember member, StepId other, long unlessDone) {
+    long written =
+        absentStep(other)
+            .flatMap(NightStep::result)
+            .map(NightStep.StepResult::firstDoneAt)
+            .orElse(unlessDone);
+    // A correction has the place of what it corrects.
+    Stream<NightStep.StepResult> corrected =
+        absentByFile.get(member.plan.file()).stream()
+            .filter(
+                old -> old.id() != other.step() && old.plan().lastRun() < member.plan.firstRun())
+            .flatMap(old -> old.result().stream());
+    return Stream.concat(member.result().stream(), corrected)
+        .anyMatch(result -> result.firstDoneAt() < written);
+  }
+
+  private Optional<NightStep> absentStep(StepId id) {
+    return Optional.ofNullable(absent.get(id.step())).filter(_ -> isOwn(id));
+  }
+}

@@ -1,0 +1,458 @@
+package io.stowage.cli.night;
+
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import io.stowage.catalog.nightrecord.NameWrite;
+import io.stowage.catalog.nightrecord.NightReply;
+import io.stowage.catalog.nightrecord.StepId;
+import io.stowage.catalog.nightrecord.TouchedUnits;
+import io.stowage.model.schema.WriteExtent;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The writes to one name, in the order that the present files ask for.
+ *
+ * <p>A step's write stands where the step does. Anybody else's follows all that it followed when it
+ * was made, so a step that reads the name sees it unless the night writes the name in between.
+ */
+final class WantedTimeline {
+  /** Whose a write is. */
+  enum Author {
+    /** Of the night or of a later one in its series. It must not be seen too early. */
+    SERIES,
+    /** Of a step that has been corrected. */
+    UNDONE,
+    OTHER
+  }
+
+  /**
+   * A write that is in the timeline, or that a step may yet make.
+   *
+   * @param step empty if nobody can make the write again
+   */
+  record Slot(long order, Optional<NameWrite> write, Optional<NightMember> step, Author author) {
+    Set<Long> units() {
+      return write.map(it -> it.units().all()).orElse(Set.of());
+    }
+  }
+
+  final String name;
+  final String present;
+  final String revision;
+  final List<Slot> slots = new ArrayList<>();
+
+  /** The steps that use the name, in their order. */
+  final List<NightMember> users;
+
+  private final NightSteps steps;
+  private final MendDecisions decisions;
+  private final Map<NightMember, Integer> places = new HashMap<>();
+
+  /** For each point, the oldest write that comes at or after it. */
+  private final List<Optional<NameWrite>> oldestFrom = new ArrayList<>();
+
+  WantedTimeline(
+      NightReply.NameTimeline recorded,
+      List<NightMember> users,
+      NightSteps steps,
+      MendDecisions decisions) {
+    name = recorded.name();
+    present = recorded.state();
+    revision = NameWrite.revisionOf(recorded.writes());
+    this.users = users;
+    this.steps = steps;
+    this.decisions = decisions;
+    List<NightMember> writers =
+        users.stream().filter(user -> user.mayWrite().contains(name)).toList();
+    place(recorded.writes(), writers);
+    writers.stream()
+        .filter(writer -> decisions.asIs.containsEntry(writer, name))
+        .forEach(writer -> settleBefore(writer.order));
+    Set<NightMember> placed =
+        slots.stream().flatMap(slot -> slot.step.stream()).collect(Collectors.toSet());
+    writers.stream()
+        .filter(writer -> !placed.contains(writer))
+        .forEach(
+            writer ->
+                slots.add(
+                    new Slot(writer.order, Optional.empty(), Optional.of(writer), Author.SERIES)));
+    slots.sort(Comparator.comparingLong(Slot::order));
+    Optional<NameWrite> oldest = Optional.empty();
+    oldestFrom.add(oldest);
+    for (int point = slots.size() - 1; point >= 0; point--) {
+      int place = point;
+      slots.get(point).step.ifPresent(step -> places.put(step, place));
+      oldest =
+          Stream.concat(oldest.stream(), slots.get(point).write.stream())
+              .min(Comparator.comparingLong(NameWrite::at));
+      oldestFrom.add(oldest);
+    }
+    Collections.reverse(oldestFrom);
+  }
+
+  private void place(List<NameWrite> writes, List<NightMember> writers) {
+    NightSeries series = steps.series();
+    Map<StepId, Long> latest =
+        writes.stream().collect(Collectors.toMap(NameWrite::step, NameWrite::at, Math::max));
+    Set<Long> outOfTurn = new HashSet<>();
+    long last = 0;
+    for (NameWrite write : writes) {
+      long night = write.step().night();
+      Optional<NightMember> step =
+          steps
+              .member(write.step())
+              .filter(_ -> Objects.equals(latest.get(write.step()), write.at()));
+      if (write.author().asIs() && !steps.isOwn(write.step())) {
+        outOfTurn.add(night);
+      }
+      Optional<Integer> rank = series.rankOf(night).filter(_ -> !outOfTurn.contains(night));
+      List<NightMember> correctors =
+          steps.isWithdrawn(write.step()) && write.extent() != WriteExtent.NONE
+              ? writers.stream()
+                  .filter(
+                      it ->
+                          steps.mayCorrect(it, write.step())
+                              && !decisions.heldBack.containsKey(it)
+                              && !it.onlyDoes(name, WriteExtent.NONE))
+                  .toList()
+              : List.of();
+      Slot slot;
+      if (!correctors.isEmpty()) {
+        long after = last;
+        slot =
+            new Slot(
+                correctors.stream()
+                        .filter(it -> it.order > after)
+                        .findFirst()
+                        .orElse(correctors.getLast())
+                        .order
+                    - 1,
+                Optional.of(write),
+                Optional.empty(),
+                Author.UNDONE);
+      } else if (step.filter(it -> it.own.isPresent()).isPresent()) {
+        if (write.author().asIs()) {
+          last = Math.min(last, settleBefore(step.get().order));
+        }
+        slot =
+            new Slot(
+                decisions.heldBack.containsKey(step.get())
+                    ? Math.max(last, step.get().order)
+                    : step.get().order,
+                Optional.of(write),
+                step,
+                Author.SERIES);
+      } else if (steps.isOwn(write.step())) {
+        long after =
+            users.stream()
+                .filter(it -> it.own.isPresent() && steps.ranBefore(it, write))
+                .mapToLong(it -> it.order + 1)
+                .max()
+                .orElse(0);
+        slot =
+            new Slot(
+                Math.max(last, step.map(it -> it.order).orElse(after)),
+                Optional.of(write),
+                step,
+                Author.SERIES);
+      } else if (rank.isPresent()) {
+        slot =
+            new Slot(
+                Math.max(
+                    last, step.map(it -> it.order).orElse(NightMember.orderOf(rank.get(), -1))),
+                Optional.of(write),
+                step,
+                rank.get() > series.ownRank() || step.isPresent() ? Author.SERIES : Author.OTHER);
+      } else {
+        boolean isTurn = write.startsAfresh() && isScratch();
+        slot =
+            new Slot(
+                isTurn ? Math.max(last, NightMember.orderOf(series.ownRank() + 1L, -1)) : last,
+                Optional.of(write),
+                Optional.empty(),
+                isTurn ? Author.SERIES : Author.OTHER);
+      }
+      slots.add(slot);
+      last =
+          Math.max(
+              last,
+              slot.order
+                  + (slot.author == Author.UNDONE
+                      ? 2
+                      : slot.step.isPresent() && slot.order % NightMember.STRIDE == 0 ? 1 : 0));
+    }
+  }
+
+  /**
+   * Whether the night starts the table afresh and then reads it, so that other nights may take
+   * turns.
+   */
+  private boolean isScratch() {
+    return slots.stream()
+        .filter(
+            slot ->
+                slot.write.filter(it -> steps.isOwn(it.step()) && it.startsAfresh()).isPresent())
+        .limit(1)
+        .anyMatch(
+            start ->
+                users.stream().anyMatch(user -> user.order > start.order && user.usesRowsOf(name)));
+  }
+
+  /**
+   * A step that has run on the name as it was comes after all writes so far. Returns their order.
+   */
+  @CanIgnoreReturnValue
+  private long settleBefore(long order) {
+    slots.replaceAll(
+        slot ->
+            slot.order < order - 1
+                ? slot
+                : new Slot(order - 1, slot.write, Optional.empty(), Author.OTHER));
+    return order - 1;
+  }
+
+  /** The number of slots that come before a step. */
+  int pointOf(NightMember step) {
+    Integer own = places.get(step);
+    if (own != null) {
+      return own;
+    }
+    int found =
+        Collections.binarySearch(
+            Lists.transform(slots, slot -> slot.order < step.order ? 0 : 2), 1);
+    return -found - 1;
+  }
+
+  /** The steps that may correct one which has changed neither rows nor columns. */
+  Stream<NightMember> correctorsOfAttributes() {
+    return slots.stream()
+        .flatMap(slot -> slot.write.stream())
+        .filter(write -> write.extent() == WriteExtent.NONE && steps.isWithdrawn(write.step()))
+        .flatMap(
+            write ->
+                users.stream()
+                    .filter(user -> isWrittenBy(user) && steps.mayCorrect(user, write.step())));
+  }
+
+  boolean isWrittenBy(NightMember step) {
+    return places.containsKey(step);
+  }
+
+  /** The write that the catalog must undo first, to get to a point. */
+  Optional<NameWrite> oldestFrom(int point) {
+    return oldestFrom.get(point);
+  }
+
+  long positionOf(int point) {
+    return oldestFrom(point).map(NameWrite::at).orElse(NameWrite.END);
+  }
+
+  /** It holds unless the point {@link #isChanged}. */
+  String stateAt(int point) {
+    return oldestFrom(point).map(NameWrite::before).orElse(present);
+  }
+
+  /** Whether the write in a slot was made after one that now follows it. */
+  boolean hasMovedUp(int point) {
+    return slots.get(point).write.filter(write -> positionOf(point + 1) < write.at()).isPresent();
+  }
+
+  /** Whether the run makes, undoes or carries anew the write of a slot. */
+  boolean isActive(Slot slot) {
+    return slot.author == Author.UNDONE
+        || runs(slot)
+        || slot.write
+            .filter(it -> decisions.reapplied.contains(new MendDecisions.Position(name, it.at())))
+            .isPresent();
+  }
+
+  boolean runs(Slot slot) {
+    return slot.step.filter(decisions::runs).isPresent();
+  }
+
+  /** Whether a slot may change more than rows. */
+  boolean redefines(Slot slot) {
+    return slot.write
+        .map(NameWrite::redefines)
+        .orElseGet(
+            () ->
+                runs(slot)
+                    && !slot.step
+                        .orElseThrow()
+                        .onlyDoes(
+                            name,
+                            WriteExtent.NONE,
+                            WriteExtent.APPEND,
+                            WriteExtent.EDIT,
+                            WriteExtent.SUBPARTITION,
+                            WriteExtent.ALL_ROWS));
+  }
+
+  /** Whether a write that stays leaves what it left before, whatever the run does ahead of it. */
+  boolean shields(int point) {
+    Slot slot = slots.get(point);
+    if (slot.author != Author.SERIES
+        || isActive(slot)
+        || slot.write.filter(NameWrite::startsAfresh).isEmpty()) {
+      return false;
+    }
+    NameWrite write = slot.write.orElseThrow();
+    List<Slot> before = slots.subList(0, point);
+    return before.stream().flatMap(it -> it.write.stream()).allMatch(it -> it.at() < write.at())
+        && (write.redefines()
+            || before.reversed().stream()
+                .takeWhile(
+                    it ->
+                        isActive(it)
+                            || it.write
+                                .filter(other -> other.extent() == WriteExtent.OBJECT)
+                                .isEmpty())
+                .noneMatch(it -> isActive(it) && redefines(it)));
+  }
+
+  /** The nearest slot by which the run changes what the name means at a point. */
+  Optional<Slot> changeBefore(int point) {
+    for (int at = point - 1; at >= 0; at--) {
+      if (isActive(slots.get(at)) && !onlyDescribes(slots.get(at))) {
+        int from = at;
+        return IntStream.range(from + 1, point).anyMatch(this::shields)
+            ? Optional.empty()
+            : Optional.of(slots.get(at));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean onlyDescribes(Slot slot) {
+    return slot.step
+        .filter(step -> !step.changesOf(name).isEmpty() && step.onlyDoes(name, WriteExtent.NONE))
+        .isPresent();
+  }
+
+  boolean isChanged(int point) {
+    return changeBefore(point).isPresent();
+  }
+
+  /** Empty if that depends on a step which has yet to run. */
+  Optional<Boolean> existsAt(int point) {
+    for (Slot slot : slots.subList(0, point).reversed()) {
+      if (slot.write.isEmpty() && redefines(slot)) {
+        return Optional.empty();
+      }
+      if (slot.write.isPresent() && slot.author != Author.UNDONE) {
+        return Optional.of(!slot.write.get().after().isEmpty());
+      }
+    }
+    return Optional.of(!stateAt(0).isEmpty());
+  }
+
+  /** The units that the series has written from a point on. The others are inputs. */
+  Set<Long> seriesUnitsFrom(int point) {
+    List<Slot> rest = slots.subList(point, slots.size());
+    return rest.stream().anyMatch(slot -> slot.write.filter(NameWrite::redefines).isPresent())
+        ? TouchedUnits.EVERYTHING
+        : unitsOf(rest.stream().filter(slot -> slot.author != Author.OTHER));
+  }
+
+  static Set<Long> unitsOf(Stream<Slot> some) {
+    Set<Long> units = some.flatMap(slot -> slot.units().stream()).collect(Collectors.toSet());
+    return units.contains(TouchedUnits.ALL) ? TouchedUnits.EVERYTHING : units;
+  }
+
+  boolean isFollowedByOthers(NightMember writer) {
+    return slots.stream()
+        .skip(pointOf(writer) + 1L)
+        .filter(slot -> slot.write.isPresent())
+        .limit(1)
+        .anyMatch(slot -> slot.author == Author.OTHER);
+  }
+
+  /** The writes of others after a moment. */
+  Stream<NameWrite> othersWritesSince(long moment, int from, int to) {
+    return slots.subList(from, to).stream()
+        .filter(slot -> slot.author == Author.OTHER)
+        .flatMap(slot -> slot.write.stream())
+        .filter(write -> write.author().doneAt() > moment);
+  }
+
+  /**
+   * Whether somebody has edited what the night made of a table that it shares with others, so that
+   * neither the old rows nor the present ones are a reader's input.
+   */
+  boolean isOverwrittenFor(NightMember reader, Predicate<NameWrite> counts) {
+    int point = pointOf(reader);
+    int first =
+        Iterables.indexOf(
+            slots,
+            slot ->
+                slot.write
+                        .filter(it -> steps.isOwn(it.step()) && it.extent() != WriteExtent.NONE)
+                        .isPresent()
+                    && slot.author != Author.OTHER);
+    if (first < 0
+        || slots.subList(Math.min(first, point), point).stream()
+            .anyMatch(
+                slot ->
+                    slot.author != Author.OTHER
+                        && slot.write
+                            .filter(it -> steps.isOwn(it.step()) && it.startsAfresh())
+                            .isPresent())) {
+      return false;
+    }
+    Set<Long> written = new HashSet<>();
+    Set<Long> cleaned = new HashSet<>();
+    boolean hasOnlyAppended = true;
+    for (int at = first; at < slots.size(); at++) {
+      Slot slot = slots.get(at);
+      if (slot.author != Author.OTHER) {
+        if (at >= point && slot.write.filter(NameWrite::startsAfresh).isPresent()) {
+          return false;
+        }
+        written.addAll(slot.units());
+        hasOnlyAppended &=
+            slot.write
+                .filter(it -> it.extent() != WriteExtent.APPEND && it.extent() != WriteExtent.NONE)
+                .isEmpty();
+        if (at < point) {
+          slot.write
+              .filter(
+                  it ->
+                      steps.isOwn(it.step())
+                          && (it.extent() == WriteExtent.EDIT || it.units().added().isEmpty()))
+              .ifPresent(it -> cleaned.addAll(it.units().edited()));
+        }
+      } else if (hasOnlyAppended
+          && at < point
+          && slot.write
+              .filter(it -> it.extent() == WriteExtent.EDIT && !it.step().equals(StepId.NOBODY))
+              .isPresent()) {
+        // Another night's edit is known not to be a new delivery.
+        written.addAll(slot.units());
+      } else if (othersWritesSince(reader.doneAt(), at, at + 1)
+          .filter(counts)
+          .map(NameWrite::units)
+          .anyMatch(
+              units ->
+                  units.edited().contains(TouchedUnits.ALL)
+                      || TouchedUnits.overlap(units.edited(), written)
+                      || TouchedUnits.overlap(units.added(), cleaned))) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

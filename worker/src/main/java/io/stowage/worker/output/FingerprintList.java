@@ -1,5 +1,6 @@
 package io.stowage.worker.output;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
@@ -71,10 +72,11 @@ public final class FingerprintList {
   public byte[] encode(CodingLevel level) {
     ByteArrayOutputStream blocks = new ByteArrayOutputStream();
     for (int from = 0; from < values.length; from += BlockCodec.MAX_ROWS) {
-      int first = from;
       int count = Math.min(BlockCodec.MAX_ROWS, values.length - from);
-      blocks.writeBytes(
-          CODEC.encode(Batch.of(count, LongVector.generate(count, i -> values[first + i])), level));
+      int[] part = Arrays.copyOfRange(values, from, from + count);
+      LongVector column =
+          LongVector.coded(part, 0, 1, part[count - 1], null, count, VectorArena.HEAP);
+      blocks.writeBytes(CODEC.encode(Batch.of(count, column), level));
     }
     return blocks.toByteArray();
   }

@@ -1,5 +1,7 @@
 package io.stowage.worker.output;
 
+import io.stowage.columns.vector.IntArrays;
+import io.stowage.columns.row.RowPage;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.hash.RowHashes;
@@ -18,11 +20,15 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
- * Answers one {@link FingerprintQuery}. Each is answered from the rows themselves, so the holder
- * keeps nothing between them.
+ * Answers one {@link FingerprintQuery}. Each can be answered from the rows themselves, and {@link
+ * ListedKeyHashes} only saves hashing them again.
  */
 final class FingerprintResponder {
+  /** Unpacking one row by itself costs about as much as so many in a range. */
+  private static final int ROWS_PER_PICK = 8;
+
   private final List<DataType> types;
+  private final ListedKeyHashes listed;
   private final FingerprintQuery query;
   private final CodingLevel level;
   private final int[] keys;
@@ -30,10 +36,11 @@ final class FingerprintResponder {
   private final RowUnpacker keyUnpacker;
   private final RowUnpacker unpacker;
   private final VectorArena arena = VectorArena.reusing();
-  private final long[] hashes = new long[BlockRows.MOST_ROWS];
+  private final long[] wholeHashes = new long[BlockRows.MOST_ROWS];
 
-  FingerprintResponder(List<DataType> types, FingerprintQuery query, CodingLevel level) {
-    this.types = types;
+  FingerprintResponder(PartitionedTaskOutput output, FingerprintQuery query, CodingLevel level) {
+    this.types = output.types();
+    this.listed = output.listedHashes();
     this.query = query;
     this.level = level;
     this.keys = query.keys().stream().mapToInt(Integer::intValue).toArray();
@@ -59,9 +66,11 @@ final class FingerprintResponder {
     int states = found.length;
     for (OutputBlock block : blocks) {
       Batch rows = readKeys(block);
+      int[] hashes = hashesOf(rows);
+      listed.keep(block, query.keys(), hashes);
       Vector marker = query.stateMarker().isPresent() ? rows.columns().getLast() : null;
-      for (int row = 0; row < rows.rows(); row++) {
-        int fingerprint = fingerprint(row);
+      for (int row = 0; row < hashes.length; row++) {
+        int fingerprint = fingerprint(hashes[row]);
         if (fingerprint < limit) {
           found[marker == null || marker.isNull(row) ? singles++ : --states] = fingerprint;
         }
@@ -79,16 +88,15 @@ final class FingerprintResponder {
     DataSize collected = DataSize.ZERO;
     for (OutputBlock block : blocks) {
       beginBlock();
-      Batch rows = block.read(unpacker, arena);
-      RowHashes.fill(rows.project(keys), hashes);
+      int[] hashes = listed.take(block, query.keys()).orElseGet(() -> hashesOf(readKeys(block)));
       int count = 0;
-      for (int row = 0; row < rows.rows(); row++) {
-        if (isWanted.test(fingerprint(row))) {
+      for (int row = 0; row < hashes.length; row++) {
+        if (isWanted.test(fingerprint(hashes[row]))) {
           chosen[count++] = row;
         }
       }
       if (count > 0) {
-        parts.add(rows.select(chosen, count).compact());
+        parts.add(pick(block, chosen, count).compact());
         collected = collected.plus(new DataSize(count, parts.getLast().expandedBytes()));
       }
       if (collected.rows() >= BlockRows.MOST_ROWS / 2
@@ -103,21 +111,42 @@ final class FingerprintResponder {
     return encoded;
   }
 
+  private Batch pick(OutputBlock block, int[] chosen, int count) {
+    try (BlockRows all = block.open()) {
+      if (!(all instanceof BlockRows.Packed packed) || ROWS_PER_PICK * count > all.rows()) {
+        return all.toBatch(unpacker, arena).select(chosen, count);
+      }
+      int next = 0;
+      int first = 0;
+      for (RowPage page : packed.pages()) {
+        for (; next < count && chosen[next] < first + page.rows(); next++) {
+          unpacker.add(page, chosen[next] - first, chosen[next] - first + 1);
+        }
+        first += page.rows();
+      }
+      return unpacker.take(arena);
+    }
+  }
+
   private byte[] encodeAndClear(List<Batch> parts) {
     byte[] block = new BlockCodec(types).encode(Batch.concat(parts), level);
     parts.clear();
     return block;
   }
 
-  /** Returns the keys and the marker, and hashes the keys. */
+  /** Returns the keys and the marker. */
   private Batch readKeys(OutputBlock block) {
     beginBlock();
     try (BlockRows all = block.open();
         BlockRows wanted = all.project(keysAndMarker)) {
-      Batch rows = wanted.toBatch(keyUnpacker, arena);
-      RowHashes.fill(rows.project(IntStream.range(0, keys.length).toArray()), hashes);
-      return rows;
+      return wanted.toBatch(keyUnpacker, arena);
     }
+  }
+
+  /** A hash's top bits may have chosen the partition, so this takes the others. */
+  private int[] hashesOf(Batch keysFirst) {
+    RowHashes.fill(keysFirst.project(IntStream.range(0, keys.length).toArray()), wholeHashes);
+    return IntArrays.lowHalves(wholeHashes, keysFirst.rows(), VectorArena.HEAP);
   }
 
   @SuppressWarnings("ThreadPriorityCheck")
@@ -129,8 +158,7 @@ final class FingerprintResponder {
     arena.recycle();
   }
 
-  /** The hash's top bits may have chosen the partition, so this takes the others. */
-  private int fingerprint(int row) {
-    return (int) (((hashes[row] & 0xFFFFFFFFL) * query.range()) >>> Integer.SIZE);
+  private int fingerprint(int hash) {
+    return (int) ((Integer.toUnsignedLong(hash) * query.range()) >>> Integer.SIZE);
   }
 }

@@ -15,6 +15,7 @@ public final class PartitionedTaskOutput {
   private final List<DataType> types;
   private final ShuffleBlockCodec codec;
   private final Map<Integer, List<OutputBlock>> partitions = new HashMap<>();
+  private final ListedKeyHashes listedHashes = new ListedKeyHashes();
 
   PartitionedTaskOutput(List<DataType> types, boolean anyOrder) {
     this.types = types;
@@ -23,6 +24,10 @@ public final class PartitionedTaskOutput {
 
   List<DataType> types() {
     return types;
+  }
+
+  ListedKeyHashes listedHashes() {
+    return listedHashes;
   }
 
   void add(int partition, List<OutputBlock> blocks) {

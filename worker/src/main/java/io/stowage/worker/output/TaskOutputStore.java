@@ -5,7 +5,6 @@ import io.stowage.execution.operator.CloseableResource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
-import io.stowage.model.type.DataType;
 import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.LinkState;
@@ -135,7 +134,7 @@ public final class TaskOutputStore implements CloseableResource {
       return blocks.stream().map(block -> encode(output, block, range.link())).toList();
     }
     blocks.forEach(block -> servedBytes.addAndGet(block.bytes()));
-    return answer(range.query().get(), output.types(), blocks, range.link());
+    return answer(range.query().get(), output, blocks, range.link());
   }
 
   private <T> T inTurn(Supplier<T> encoding) {
@@ -143,9 +142,9 @@ public final class TaskOutputStore implements CloseableResource {
   }
 
   private List<ByteBuffer> answer(
-      FingerprintQuery query, List<DataType> types, List<OutputBlock> blocks, LinkState reader) {
+      FingerprintQuery query, PartitionedTaskOutput output, List<OutputBlock> blocks, LinkState reader) {
     var responder =
-        new FingerprintResponder(types, query, pressure.levelFor(reader).orElse(CodingLevel.FAST));
+        new FingerprintResponder(output, query, pressure.levelFor(reader).orElse(CodingLevel.FAST));
     return pressure.coding(() -> responder.answer(blocks)).stream().map(ByteBuffer::wrap).toList();
   }
 

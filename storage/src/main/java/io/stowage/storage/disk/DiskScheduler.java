@@ -116,13 +116,15 @@ final class DiskScheduler {
     }
   }
 
-  /** Learns from a read that the current thread has made itself. */
-  void noteOwnRead(long bytes, long nanos) {
-    if (noteIfSlow(bytes, nanos)) {
+  /** Learns from a read that the current thread has made itself, and tells whether it was slow. */
+  boolean noteOwnRead(long bytes, long nanos) {
+    boolean slow = noteIfSlow(bytes, nanos);
+    if (slow) {
       DiskWaitObserver.current().waited(nanos);
     } else if (!isReadingAhead()) {
       noteQuick();
     }
+    return slow;
   }
 
   private void noteQuick() {

@@ -44,6 +44,10 @@ public final class ReadAheadFile {
       this.range = range;
     }
 
+    boolean isServed() {
+      return done != null && done.isDone();
+    }
+
     Optional<CompletableFuture<Boolean>> start() {
       if (done == null && scheduler.isReadingAhead()) {
         done = scheduler.submit(channel, range);
@@ -77,6 +81,8 @@ public final class ReadAheadFile {
     long step = Math.ceilDiv(end - start, count);
     for (long at = start; at < end; at += step) {
       Request request = new Request(new ByteRange(at, Math.min(step, end - at)));
+      // One that has been served may have left the page cache since.
+      planned.computeIfPresent(at, (_, earlier) -> earlier.isServed() ? null : earlier);
       if (planned.putIfAbsent(at, request) == null && at == start) {
         var _ = request.start();
       }
@@ -89,8 +95,11 @@ public final class ReadAheadFile {
     return before != null && position < before.getValue().range.end();
   }
 
-  /** Fills what remains of {@code target}, or throws {@link EOFException}. */
-  public void read(long position, ByteBuffer target) throws IOException {
+  /**
+   * Fills what remains of {@code target}, or throws {@link EOFException}. Returns whether the bytes
+   * seem to have come from the disk, and not from the page cache.
+   */
+  public boolean read(long position, ByteBuffer target) throws IOException {
     int bytes = target.remaining();
     reach(position, position + bytes).forEach(scheduler::await);
     long start = System.nanoTime();
@@ -101,7 +110,7 @@ public final class ReadAheadFile {
       }
       at += count;
     }
-    scheduler.noteOwnRead(bytes, System.nanoTime() - start);
+    return scheduler.noteOwnRead(bytes, System.nanoTime() - start);
   }
 
   /** Returns the requests for these bytes, and starts the one that follows them too. */

@@ -1,5 +1,6 @@
 package io.stowage.storage.disk;
 
+import java.util.BitSet;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
  * are read ahead without being announced. One thread appends, and any may read or close.
  */
 public final class TempFile implements Closeable {
+  private static final int WINDOW_BYTES = DiskScheduler.LARGEST_REQUEST_BYTES;
+
+  private final BitSet announcedWindows = new BitSet();
   private final FileChannel channel;
   private final Disk disk;
   private final ReadAheadFile reader;
@@ -53,12 +57,44 @@ public final class TempFile implements Closeable {
 
   /** Fills what remains of {@code target} with the bytes from {@code position} on. */
   public void read(long position, ByteBuffer target) throws IOException {
+    var _ = readAndTellIfSlow(position, target);
+  }
+
+  /**
+   * Likewise, for a file of which hundreds of readers each take small pieces, while neighbours read
+   * neighbouring pieces at about the same time. The first read in each window brings all of that
+   * into the page cache. A later wave of readers may find it gone, and then has it fetched again.
+   */
+  public void readNearOthers(long position, ByteBuffer target) throws IOException {
+    int first = (int) (position / WINDOW_BYTES);
+    int end = (int) Math.ceilDiv(position + target.remaining(), WINDOW_BYTES);
+    announce(first, end);
+    if (readAndTellIfSlow(position, target)) {
+      synchronized (announcedWindows) {
+        announcedWindows.clear(first, end);
+      }
+    }
+  }
+
+  private void announce(int firstWindow, int endWindow) {
+    synchronized (announcedWindows) {
+      for (int window = firstWindow; window < endWindow; window++) {
+        if (!announcedWindows.get(window)) {
+          announcedWindows.set(window);
+          long start = (long) window * WINDOW_BYTES;
+          willRead(List.of(new ByteRange(start, Math.min(WINDOW_BYTES, size - start))));
+        }
+      }
+    }
+  }
+
+  private boolean readAndTellIfSlow(long position, ByteBuffer target) throws IOException {
     if (position == lastReadEnd && !reader.expects(position)) {
       reader.willRead(List.of(new ByteRange(position, size - position)));
     }
     lastReadEnd = position + target.remaining();
     try {
-      reader.read(position, target);
+      return reader.read(position, target);
     } catch (IOException e) {
       disk.suspect();
       throw e;

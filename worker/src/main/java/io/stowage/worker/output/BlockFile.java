@@ -8,23 +8,15 @@ import io.stowage.storage.disk.DiskErrors;
 import io.stowage.storage.disk.TempFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.util.BitSet;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A temporary file of blocks, which is created at the first write and counts against its user's
  * quota. Any thread may use it.
- *
- * <p>Hundreds of receivers each read small pieces of it, but neighbours read neighbouring pieces at
- * about the same time. So the first read in each window brings all of that into the page cache.
  */
 final class BlockFile implements CloseableResource {
-  private static final int WINDOW_BYTES = 2 << 20;
-
   private final TaskOutputMemoryBudget space;
-  private final BitSet announcedWindows = new BitSet();
   private @Nullable TempFile file;
   private long size;
   private long charged;
@@ -62,26 +54,16 @@ final class BlockFile implements CloseableResource {
   byte[] read(ByteRange range) {
     ByteBuffer block = ByteBuffer.allocate(Math.toIntExact(range.length()));
     try {
-      announce(range).read(range.position(), block);
+      written().readNearOthers(range.position(), block);
     } catch (IOException e) {
       throw DiskErrors.of("read a task's output in " + space.folders(), e);
     }
     return block.array();
   }
 
-  private synchronized TempFile announce(ByteRange range) {
+  private synchronized TempFile written() {
     requireOpen();
-    TempFile source = Objects.requireNonNull(file);
-    for (long window = range.position() / WINDOW_BYTES;
-        window * WINDOW_BYTES < range.end();
-        window++) {
-      if (!announcedWindows.get((int) window)) {
-        announcedWindows.set((int) window);
-        long start = window * WINDOW_BYTES;
-        source.willRead(List.of(new ByteRange(start, Math.min(WINDOW_BYTES, size - start))));
-      }
-    }
-    return source;
+    return Objects.requireNonNull(file);
   }
 
   synchronized long size() {

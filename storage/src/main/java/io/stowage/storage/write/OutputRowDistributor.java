@@ -1,5 +1,6 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.route.PartitionRouter;
 import io.stowage.columns.route.RowsByPartition;
 import io.stowage.columns.vector.Batch;
@@ -54,6 +55,7 @@ sealed interface OutputRowDistributor {
     private final int[] keys;
     private final PartitionRouter router;
     private final int[] destinationOf;
+    private final VectorArena scratch = VectorArena.reusing();
 
     /**
      * Whether the rows between two of one partition are in it too, or fail the check of their
@@ -102,12 +104,14 @@ sealed interface OutputRowDistributor {
           return;
         }
       }
-      int[] cuts = router.partitions(batch.project(keys));
-      if (Arrays.equals(cuts, 0, cuts.length - 1, cuts, 1, cuts.length)) {
+      int rows = batch.rows();
+      scratch.recycle();
+      int[] cuts = router.partitions(batch.project(keys), scratch);
+      if (Arrays.equals(cuts, 0, rows - 1, cuts, 1, rows)) {
         destination.accept(batch, destinationOf(cuts[0]));
         return;
       }
-      RowsByPartition byPartition = RowsByPartition.of(cuts, destinationOf.length);
+      RowsByPartition byPartition = RowsByPartition.of(Arrays.copyOf(cuts, rows), destinationOf.length);
       for (int cut = 0; cut < destinationOf.length; cut++) {
         if (byPartition.count(cut) > 0) {
           destination.accept(byPartition.select(batch, cut), destinationOf(cut));

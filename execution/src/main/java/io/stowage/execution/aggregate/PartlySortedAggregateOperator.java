@@ -171,6 +171,9 @@ final class PartlySortedAggregateOperator extends SingleInputOperator {
   /** Splits the runs of segments by the other keys, and returns whether each is then a group. */
   private boolean splitsIntoGroups(Batch batch, EqualKeyRuns runs) {
     int segmentCount = runs.count();
+    if (segmentCount == batch.rows()) {
+      return true;
+    }
     int[] segmentMarks = batch.arena().copyOf(runs.marks(), 0, batch.rows());
     Batch others = batch.project(otherKeys);
     runs.split(others);

@@ -97,6 +97,14 @@ public final class OperatorCosts {
     return rows.rows() * 4;
   }
 
+  /**
+   * What an aggregate's keys beyond the first add, whether it streams or hashes. They are compared,
+   * or at least weighed and followed through each batch. See journal/group-joins.md.
+   */
+  public static double furtherKeys(OutputEstimate input, int keys) {
+    return input.rows() * 3 * Math.max(0, keys - 1);
+  }
+
   /** Testing pairs of rows one by one. */
   public static double comparePairs(double pairs) {
     return pairs * 3;

@@ -78,7 +78,7 @@ final class AggregateImplementationRule {
                 aggregate.withDistinguishingKeys(distinguishingKeys(aggregate, input, List.of())),
                 ask(input, RequiredProperties.unordered(distribution)),
                 input.estimate(),
-                distribution));
+                distribution, keyCost(aggregate, input)));
         inTwoPhases(goal, aggregate, input, distribution).ifPresent(alternatives::add);
       }
     }
@@ -128,7 +128,7 @@ final class AggregateImplementationRule {
         whole
             ? OperatorCosts.stream(input.estimate()) + OperatorCosts.copy(groups)
             : hashing(input.estimate(), groups) * 2 / 3;
-    double cost = costs.of(work, input.estimate(), required.distribution());
+    double cost = costs.of(work, input.estimate(), required.distribution()) + keyCost(aggregate, input);
     return Optional.of(
         OperatorAlternative.over(
             ask(input, required),
@@ -168,7 +168,7 @@ final class AggregateImplementationRule {
       Aggregate aggregate,
       PlanAlternative input,
       OutputEstimate rows,
-      RequiredDistribution distribution) {
+      RequiredDistribution distribution, double keyCost) {
     OutputEstimate groups = goal.group().estimate();
     double work =
         hashing(rows, groups)
@@ -177,7 +177,7 @@ final class AggregateImplementationRule {
     return OperatorAlternative.over(
         input,
         new HashAggregate(aggregate),
-        costs.of(work, rows, distribution),
+        costs.of(work, rows, distribution) + keyCost,
         groups,
         goal.required());
   }
@@ -221,7 +221,7 @@ final class AggregateImplementationRule {
             finishing,
             enforcers.exchange(shrink, states, RequiredProperties.unordered(moved.get())),
             states,
-            moved.get()));
+            moved.get(), keyCost(aggregate, input)));
   }
 
   /**
@@ -244,6 +244,11 @@ final class AggregateImplementationRule {
     return keys.size() == routed.keys().size()
         ? Optional.of(routed.withKeys(keys))
         : Optional.empty();
+  }
+
+  /** It is the same for every way to run an aggregate, so it only decides between logical plans. */
+  private static double keyCost(Aggregate aggregate, MemoGroup input) {
+    return OperatorCosts.furtherKeys(input.estimate(), aggregate.keys().size());
   }
 
   private static double hashing(OutputEstimate input, OutputEstimate groups) {

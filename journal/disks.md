@@ -29,6 +29,10 @@ whose row groups are eight times as long; the two were not measured apart.
 **The mean stays under a megabyte.** It includes the small reads of each file's index and each row group's directory, and this device takes 128 pages of memory in a request,
 so the kernel may cut one of ours into pieces of 512 KB. Those are adjacent, and cost a hard disk no seek. [Twelve machines](twelve-hard-disks.md) give the time on capped disks.
 
+## Spilled exchanges
+Each receiver takes a few kilobytes from every run of a spilled output. The first read in each 2 MB brought that window into the page cache, but only once. If it was gone when the next wave of receivers came,
+every piece cost a seek. A slow read now has its window fetched again. On a simulated hard disk whose cache is emptied between five waves, 4,000 pieces took 72 seeks in place of 3,208 (`TempFileTest`). No real hard disk was measured.
+
 ## Several disks
 - New files and temporary files go to the disks in turn, weighted by free space. If creating one fails, the next disk is tried.
 - Every five seconds each folder is looked at, and must still be the same folder. After any error, that check also writes and syncs a byte. A disk that fails it, or does not answer for a minute, is given up until the worker restarts. A full one is not.

@@ -35,6 +35,9 @@ In the first of these runs, background jobs also fell from 117 to 23 MB. A secon
 Senders now use a radix sort and unpack only the keys, and the receiver walks all lists through two bitmaps that fit its cache.
 Two jobs at scale 5 then took 2.7 and 3.3 s of the workers' time, against 2.9 and 2.8 s without fingerprints, alternating on a busy machine. That is level within the noise, so free links use them too.
 
+**Hashing once.** A sender unpacked all rows and hashed their keys again for the second question. It now keeps the first question's hashes for rows in memory, and unpacks only the wanted rows.
+In profiles of that job at scale 5, measured against the time of its first stage, the second answer fell from 0.44 to 0.22. The job's whole time did not show it, at a load of 160: 1.72 and 2.07 s before, 1.81 and 1.98 after.
+
 ## Not built
 - **Filters across the exchanges of joins.** The same requests could carry them, and would scale to 600 workers. But a fingerprint takes 12 to 17 bits and these rows 40 to 60, so a join gains only if most rows lack a partner.
   The night has about 2% to save there, by calculation. Where the other side is small, [a semi join](transformation-rules.md) does this already.

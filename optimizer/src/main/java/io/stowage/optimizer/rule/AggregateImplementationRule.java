@@ -78,7 +78,8 @@ final class AggregateImplementationRule {
                 aggregate.withDistinguishingKeys(distinguishingKeys(aggregate, input, List.of())),
                 ask(input, RequiredProperties.unordered(distribution)),
                 input.estimate(),
-                distribution, keyCost(aggregate, input)));
+                distribution,
+                keyCost(aggregate, input)));
         inTwoPhases(goal, aggregate, input, distribution).ifPresent(alternatives::add);
       }
     }
@@ -128,7 +129,8 @@ final class AggregateImplementationRule {
         whole
             ? OperatorCosts.stream(input.estimate()) + OperatorCosts.copy(groups)
             : hashing(input.estimate(), groups) * 2 / 3;
-    double cost = costs.of(work, input.estimate(), required.distribution()) + keyCost(aggregate, input);
+    double cost =
+        costs.of(work, input.estimate(), required.distribution()) + keyCost(aggregate, input);
     return Optional.of(
         OperatorAlternative.over(
             ask(input, required),
@@ -168,7 +170,8 @@ final class AggregateImplementationRule {
       Aggregate aggregate,
       PlanAlternative input,
       OutputEstimate rows,
-      RequiredDistribution distribution, double keyCost) {
+      RequiredDistribution distribution,
+      double keyCost) {
     OutputEstimate groups = goal.group().estimate();
     double work =
         hashing(rows, groups)
@@ -221,7 +224,8 @@ final class AggregateImplementationRule {
             finishing,
             enforcers.exchange(shrink, states, RequiredProperties.unordered(moved.get())),
             states,
-            moved.get(), keyCost(aggregate, input)));
+            moved.get(),
+            keyCost(aggregate, input)));
   }
 
   /**

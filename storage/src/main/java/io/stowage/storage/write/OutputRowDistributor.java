@@ -1,9 +1,9 @@
 package io.stowage.storage.write;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.route.PartitionRouter;
 import io.stowage.columns.route.RowsByPartition;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Routing;
@@ -111,7 +111,8 @@ sealed interface OutputRowDistributor {
         destination.accept(batch, destinationOf(cuts[0]));
         return;
       }
-      RowsByPartition byPartition = RowsByPartition.of(Arrays.copyOf(cuts, rows), destinationOf.length);
+      RowsByPartition byPartition =
+          RowsByPartition.of(Arrays.copyOf(cuts, rows), destinationOf.length);
       for (int cut = 0; cut < destinationOf.length; cut++) {
         if (byPartition.count(cut) > 0) {
           destination.accept(byPartition.select(batch, cut), destinationOf(cut));

@@ -24,7 +24,8 @@ final class TempFileTest {
           disk.emptyTheCache();
         }
         for (long run = 0; run < RUNS; run++) {
-          file.readNearOthers((run * READERS + reader) * PIECE_BYTES, ByteBuffer.allocate(PIECE_BYTES));
+          file.readNearOthers(
+              (run * READERS + reader) * PIECE_BYTES, ByteBuffer.allocate(PIECE_BYTES));
         }
       }
     }

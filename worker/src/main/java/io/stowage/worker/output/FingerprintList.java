@@ -1,10 +1,10 @@
 package io.stowage.worker.output;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;

@@ -1,12 +1,12 @@
 package io.stowage.worker.output;
 
-import io.stowage.columns.vector.IntArrays;
-import io.stowage.columns.row.RowPage;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.row.RowPage;
 import io.stowage.columns.row.RowUnpacker;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.IntArrays;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.stage.ImmutableBytes;

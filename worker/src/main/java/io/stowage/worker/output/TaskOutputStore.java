@@ -142,7 +142,10 @@ public final class TaskOutputStore implements CloseableResource {
   }
 
   private List<ByteBuffer> answer(
-      FingerprintQuery query, PartitionedTaskOutput output, List<OutputBlock> blocks, LinkState reader) {
+      FingerprintQuery query,
+      PartitionedTaskOutput output,
+      List<OutputBlock> blocks,
+      LinkState reader) {
     var responder =
         new FingerprintResponder(output, query, pressure.levelFor(reader).orElse(CodingLevel.FAST));
     return pressure.coding(() -> responder.answer(blocks)).stream().map(ByteBuffer::wrap).toList();

@@ -25,6 +25,6 @@ final class ListedKeyHashes {
   Optional<int[]> take(OutputBlock block, List<Integer> keys) {
     return Optional.ofNullable(entries.remove(block))
         .filter(entry -> entry.keys().equals(keys))
-        .map(entry -> entry.hashes().get());
+        .flatMap(entry -> Optional.ofNullable(entry.hashes().get()));
   }
 }

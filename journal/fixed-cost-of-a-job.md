@@ -54,6 +54,19 @@ Two whole clusters in the shape of `night-1`, in turns. The new one also has [fi
 
 So the first 300 jobs cost a fifth more, and later ones a fifth less once the compilers rest.
 
+## What the compilers still do
+After 800 jobs they had a quarter of all nodes' time. A seventh of that was on threads that have ended, which the benchmarks count as other work. Four fifths of the late compilations were a method's first.
+Two workers of one cluster for each row, in milliseconds for a job and a worker, and those of the compilers:
+
+| Flags | Jobs 1-320 | 481-800 |
+|---|---|---|
+| **As shipped** | 58 + 49 | 33 + 9 |
+| No traps for branches that were never taken, so no repeated compilations | 61 + 49 | 36 + 11 |
+| Running loops are compiled ten times later, and their methods sooner | 66 + 37 | 33 + 11 |
+| No trained profiles | 70 + 32 | 33 + 12 |
+
+None gained. Every worker compiles about 4,000 methods, and the JDK's cache cannot hold compiled code.
+
 ## Syncs
 A copy synced its bytes, its folder, and [the number of its attempt](bugs/raft-stray-file-stops-catalog.md). That number now travels in an extended attribute of the folder, which the folder's sync covers.
 The file `witnessed` is still written, so earlier stores open as they are. A file system without such attributes gets the third sync as before.

@@ -25,6 +25,9 @@ Processor milliseconds of all nodes for a freight job at scale 4, without the co
 | **64 MB, kept up to four times that** | Chosen. That set gets 8 slices, the medium sets 64 and the large one 256. |
 | No limit by the root of the bytes | A pair of slices costs as much as 250 KB of rows. The root now rules from 16 slices, and not from 128. |
 
+A first version gave 4 slices up to 256 MB. The optimizer expects `shipments` to have two thirds of its real size, so on 600 stand-ins that set got 4 slices after all, and `scans` was at the very edge of outgrowing them.
+So a table of over 128 MB gets at least 8, and a stored table may be half again as large as a load may expect to be.
+
 ## Loads side by side
 A load saw only the published tables, so six that ran at once chose up to three widths. The catalog's leader now remembers, outside its log, what it has told each running load.
 Our first version remembered only loads that needed more than the fewest slices. At scale 4 `shipments` did not, so `scans` took itself for the first large table, and the night wrote two tables again.
@@ -44,6 +47,19 @@ Bytes that joins moved are measured. Too many or too few tasks are not, so 8 rea
 |---|---|
 | Following by age | An old output that nobody reads gains nothing. |
 | Only on an idle cluster | On a cluster that is always busy, joins would move rows for ever. |
+
+## Widening in steps
+One job wrote a whole table again, so a fault or a DELETE lost all of it. Now holders cut their own files at the new bounds, an eighth of the table in each job, and publish that as a compaction.
+The change of layout then keeps the files, and repair moves half of them. A table of 41 MB went from 2 slices to 4, on 12 real workers of a very busy machine:
+
+| | Bytes on the network, over the table's | The job that changes the layout |
+|---|---|---|
+| In one job | 2.5 | 4.7 s |
+| In steps; the holders computed the copies of one step of two | 2.5 | 0.05 s |
+| Calculated, if they compute all; none | 1.5; 3.5 | |
+
+Holders compute the copies of the system's large tasks whenever they have cores to spare, and not only on full links. Tables of under 256 MB still move in one job, since a busy group cannot wait for repair.
+Writing the cut files straight to their new workers was rejected: repair would move them back, and joins would move rows meanwhile. Narrowing still writes the table in one job, since files that were only kept would keep their tasks.
 
 ## Load
 A group widened whenever its workers were busy, even with other groups' jobs. Now its own tasks must take a tenth of their cores. On 500 machines tasks had a fifth of a full machine, which two workers shared.

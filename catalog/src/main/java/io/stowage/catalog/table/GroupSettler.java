@@ -110,7 +110,7 @@ final class GroupSettler {
     return partners.stream()
         .filter(
             partner ->
-                !widths.isTooWide(partner.width(), table.bytes())
+                !table.isTooSmallFor(partner.width(), widths)
                     || (table.group().declared() && table.liesWith(partner)))
         .findFirst()
         .filter(partner -> !widths.isTooNarrow(partner.width(), table.bytes()));
@@ -125,7 +125,7 @@ final class GroupSettler {
               _ ->
                   width > member.width()
                       || !mayLead(member)
-                      || (widths.isTooWide(member.width(), member.bytes())
+                      || (member.isTooSmallFor(member.width(), widths)
                           && !member.name().equals(first.name())))
           .filter(_ -> mustMove(member) || evidence.readsPayFor(member));
     }
@@ -147,14 +147,14 @@ final class GroupSettler {
 
   private boolean pays(GroupedTable member, GroupedTable partner, GroupedTable first) {
     if (member.bytes() <= CHEAP_BYTES
-        && !widths.isTooWide(member.width(), member.bytes())
+        && !member.isTooSmallFor(member.width(), widths)
         && evidence.isEstablished(member)
         && !evidence.isAtPeak(member)) {
       return true;
     }
     if (member.width() > partner.width()) {
       return evidence.readsPayFor(member)
-          && (widths.isTooWide(member.width(), member.bytes())
+          && (member.isTooSmallFor(member.width(), widths)
               || !evidence.overloadWorkersOf(members, first));
     }
     // Where both lie on all workers, a join moves nothing, but has only the narrower's tasks.
@@ -204,7 +204,7 @@ final class GroupSettler {
     boolean widens =
         !first.group().spansCluster()
             && width <= MOST_WIDENING_FOR_LOAD * widths.widthFor(first.bytes())
-            && !widths.isTooWide(width, first.bytes())
+            && !first.isTooSmallFor(width, widths)
             && evidence.overloadWorkersOf(members, first)
             && evidence.hasRoomToDouble(first.group());
     return Optional.of(MisplacedTable.resizing(first.name(), width)).filter(_ -> widens);

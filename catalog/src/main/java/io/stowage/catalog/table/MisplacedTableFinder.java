@@ -76,7 +76,7 @@ public final class MisplacedTableFinder {
       return;
     }
     if (table.groupId() != partner.groupId()) {
-      if (!widths.isTooWide(partner.width(), table.bytes())) {
+      if (!table.isTooSmallFor(partner.width(), widths)) {
         movedBetweenGroups.merge(
             Stream.of(table.groupId(), partner.groupId()).sorted().toList(),
             crossing.bytes(),

@@ -25,8 +25,9 @@ import java.util.OptionalLong;
  * Plans ALTER TABLE ... REGROUP, the one step by which groups widen, move and merge: a table gets
  * the slices of another {@link ColocationGroup}, as a new layout version.
  *
- * <p>If its bounds change, its files are written again. Otherwise they are kept, and repair brings
- * them to their new workers while jobs read them where they are.
+ * <p>Files that lie within the new slices are kept, and repair brings them to their new workers
+ * while jobs read them where they are. The others are written again. If those are many, the
+ * system's statement is only one step of a {@link SliceCutter}, and the system sends it again.
  */
 record RegroupPlanner(
     Catalog catalog,
@@ -45,15 +46,23 @@ record RegroupPlanner(
     if (next.equals(old)) {
       return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
     }
+    var cutter = new SliceCutter(old, next);
+    Optional<PlannedStatement> step =
+        snapshot.user().equals(UserIdentity.SYSTEM)
+            ? cutter.plan(catalog, snapshot, table.name())
+            : Optional.empty();
+    if (step.isPresent()) {
+      return step.get();
+    }
     var assumption =
         new TableVersionAssumption(table.name(), table.layoutVersion(), OptionalLong.empty());
-    boolean recut = !next.slices().bounds().equals(old.slices().bounds());
     return new PlannedStatement(
         new JobReadWriteSet(List.of(assumption), statement.writes()),
         context -> {
           var rewriter =
               new PartitionRewriter(snapshot.in(next.slices().group()), settings, table, context);
-          return AttemptResult.of(BackgroundRewriter.rewrite(catalog, rewriter, next, _ -> recut));
+          return AttemptResult.of(
+              BackgroundRewriter.rewrite(catalog, rewriter, next, cutter::misfits));
         });
   }
 

@@ -210,7 +210,7 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"400, 1100, 8", "200, 700, 4"})
+  @CsvSource({"400, 1100, 8", "120, 450, 4"})
   void tablesThatAreLoadedSideBySideGetOneWidth(int first, int second, int width) {
     load("small", 10);
     client.run("EXPLAIN " + seemingly("never", 100_000));

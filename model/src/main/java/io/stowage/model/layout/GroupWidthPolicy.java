@@ -24,8 +24,11 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
 
   private static final int NARROWEST = Integer.getInteger("stowage.placement.narrowest", 4);
 
-  /** Fewer slices would save little more, and leave a job that runs alone too few cores. */
-  private static final int NARROWEST_ON_ALL_WORKERS = 2 * NARROWEST;
+  /**
+   * For tables of some size, and on a small cluster. Fewer slices would save little more, and leave
+   * a job that runs alone, or a busy group, too few cores.
+   */
+  private static final int NARROWEST_WITH_WORK = 2 * NARROWEST;
 
   /** In a group of up to this width, even the smallest tables are co-located with the others. */
   private static final int WIDTH_FOR_ANY_TABLE = 32;
@@ -42,6 +45,9 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
    */
   private static final int MOST_SPARSE = 32;
 
+  /** The files of subpartitions may be smaller by this much, which is 128 KB. */
+  private static final int FILES_IN_SPARSEST_SLICE = 16;
+
   /** Slices that are filled to less than one part in so many are never split. */
   private static final int WORTH_WIDENING_AT_ONE_IN = 8;
 
@@ -50,6 +56,9 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
    * are loaded together then share a width, whichever of them comes first.
    */
   private static final int TOLERATED_GROWTH = 4;
+
+  /** A table may turn out so much larger than its load expected, and still keep its width. */
+  private static final double TOLERATED_ERROR = 1.5;
 
   /** Rows leave their group once they are expected to be this many times too much for it. */
   private static final int MOST_CROWDED = 16;
@@ -79,7 +88,7 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
   private static int halvedWhileEven(int slices, int workers) {
     int unit = slices % workers == 0 ? workers : 1;
     int width = slices;
-    while (width % (2 * unit) == 0 && width / 2 >= Math.max(workers, NARROWEST_ON_ALL_WORKERS)) {
+    while (width % (2 * unit) == 0 && width / 2 >= Math.max(workers, NARROWEST_WITH_WORK)) {
       width /= 2;
     }
     return width;
@@ -98,7 +107,8 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
   /** The width of a new group for a table of this size. */
   public int widthFor(double bytes) {
     int most = (int) Math.sqrt(bytes / BYTES_PER_PAIR_OF_SLICES);
-    int width = rounded(Math.max(narrowest, Math.min(most, slicesFilledBy(bytes))));
+    int least = bytes > 2 * SLICE_BYTES ? Math.max(narrowest, NARROWEST_WITH_WORK) : narrowest;
+    int width = rounded(Math.max(least, Math.min(most, slicesFilledBy(bytes))));
     while (width < Math.min(most, slicesFilledBy(bytes / FULLNESS_BEYOND_CORES))) {
       width *= 2;
     }
@@ -120,6 +130,10 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
    * gains nothing, even where a new table would get more.
    */
   public boolean isTooNarrow(int width, double bytes) {
+    return isTooNarrowForLoad(width, bytes / TOLERATED_ERROR);
+  }
+
+  private boolean isTooNarrowForLoad(int width, double bytes) {
     return slicesFilledBy(bytes * WORTH_WIDENING_AT_ONE_IN) > width
         && 2L * widthFor(bytes / TOLERATED_GROWTH) >= 3L * width;
   }
@@ -131,7 +145,7 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
    * @param largest the bytes of the group's largest table so far
    */
   public boolean widensGroup(int width, double bytes, double largest) {
-    return isTooNarrow(
+    return isTooNarrowForLoad(
         width, bytes > TOLERATED_GROWTH * largest ? TOLERATED_GROWTH * bytes : bytes);
   }
 
@@ -152,9 +166,20 @@ public record GroupWidthPolicy(int narrowest, int clusterSlices, int widest, boo
         && slicesFilledBy(bytes * MOST_SPARSE) < width;
   }
 
+  /**
+   * Likewise, for a table that has a file for each of so many subpartitions in each slice. It may
+   * always have the width that its own size calls for.
+   */
+  public boolean isTooWide(int width, double bytes, long subpartitions) {
+    return isTooWide(width, bytes)
+        || (hasSlicesToSpare(width, bytes)
+            && isTooWide(
+                width, bytes * FILES_IN_SPARSEST_SLICE / (double) Math.max(1, subpartitions)));
+  }
+
   /** Whether so many bytes are too much for the width, even if they are a poor estimate. */
   public boolean overwhelms(int width, double bytes) {
-    return isDivided() && isTooNarrow(width, bytes * TOLERATED_GROWTH / MOST_CROWDED);
+    return isDivided() && isTooNarrowForLoad(width, bytes * TOLERATED_GROWTH / MOST_CROWDED);
   }
 
   private int slicesFilledBy(double bytes) {

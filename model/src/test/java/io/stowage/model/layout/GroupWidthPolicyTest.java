@@ -9,6 +9,7 @@ class GroupWidthPolicyTest {
   @ParameterizedTest
   @CsvSource({
     "0.05, 4",
+    "0.2, 8",
     "0.5, 8",
     "1, 16",
     "10, 64",
@@ -23,7 +24,7 @@ class GroupWidthPolicyTest {
     double bytes = gigabytes * (1 << 30);
 
     assertThat(policy.widthFor(bytes)).isEqualTo(width);
-    assertThat(policy.isTooNarrow(width, 4 * bytes)).isFalse();
+    assertThat(policy.isTooNarrow(width, 6 * bytes)).isFalse();
     assertThat(policy.hasSlicesToSpare(width, bytes)).isFalse();
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.worker.replica;
 
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.worker.transfer.LinkPressure;
 
 /**
@@ -14,6 +15,8 @@ public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, i
   /** The request itself takes a few kilobytes. */
   private static final long FEWEST_BYTES = 16 << 10;
 
+  private static final long FEWEST_BACKGROUND_BYTES = 8 << 20;
+
   /** A task uses one core, so it may take this many times as long as an empty link would. */
   private static final int MOST_CORES_COUNTED = 8;
 
@@ -25,6 +28,18 @@ public record ComputedCopyPolicy(ComputedCopyMode mode, LinkPressure pressure, i
 
   /** A busy writer's holders may be idle, or become so, and they decline if they are not. */
   private static final int BUSY_CORE_DISCOUNT = 3;
+
+  /**
+   * The policy for a task that reads so many bytes for this user. Nobody waits for the system's
+   * jobs, so their large copies are left to any holder that has cores to spare.
+   */
+  ComputedCopyPolicy forTask(String user, long inputBytes) {
+    return mode == ComputedCopyMode.AUTO
+            && user.equals(BuiltInUsers.SYSTEM)
+            && inputBytes >= FEWEST_BACKGROUND_BYTES
+        ? new ComputedCopyPolicy(ComputedCopyMode.ALWAYS, pressure, cores)
+        : this;
+  }
 
   /** Whether a task would be worth computing if it were quick. */
   boolean savesTheLink() {

@@ -8,6 +8,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.ComputeCopiesRequest;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,7 @@ public final class WritingTask {
     this.stage = stage;
     this.task = task;
     this.store = store;
-    this.policy = policy;
+    this.policy = policy.forTask(stage.tempQuota().user(), bytesOfWholeFiles(task));
     this.targets = commonTargets(task);
     this.sink =
         new StreamingFileSink(
@@ -118,6 +120,13 @@ public final class WritingTask {
         && stage.plan().operator() instanceof TableWrite
         && !targets.isEmpty()
         && targets.size() <= MOST_COMPUTING_HOLDERS;
+  }
+
+  private static long bytesOfWholeFiles(Task task) {
+    return task.sources().values().stream()
+        .flatMap(it -> it instanceof TaskInput.Files own ? own.files().stream() : Stream.empty())
+        .mapToLong(DataFile::size)
+        .sum();
   }
 
   /** The other holders, if they are the same for all the task's files. */

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  * background jobs that make a table follow the other race with all of that.
  */
 public final class RegroupingScenario implements BiFunction<Long, Boolean, SimulationResult> {
+  private static final String STEP_BYTES = "stowage.placement.stepBytes";
   private static final int STEPS = 8;
   private static final int STEADY_ROUNDS = 3;
   private static final int READS_IN_A_ROUND = 10;
@@ -27,7 +28,15 @@ public final class RegroupingScenario implements BiFunction<Long, Boolean, Simul
 
   @Override
   public SimulationResult apply(Long seed, Boolean verbose) {
-    return SimulationScenario.resultOf(seed, verbose, RegroupingScenario::run);
+    if (seed % 2 == 1) {
+      // The system then widens even these tiny tables a few slices at a time.
+      System.setProperty(STEP_BYTES, "0");
+    }
+    try {
+      return SimulationScenario.resultOf(seed, verbose, RegroupingScenario::run);
+    } finally {
+      System.clearProperty(STEP_BYTES);
+    }
   }
 
   private static void run(SimulationEventLoop simulation) {

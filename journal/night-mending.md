@@ -31,7 +31,8 @@ These were reasoned, and not built.
 ## Evidence
 The three fuzzers of nights compare the tables with one session that runs the final files. Two of them also kill the command, cut its connections, compact tables and end their history (`NightFaults`), and accept no `stale` but for the four reasons.
 They found that the replay of an earlier date read the exports of later ones, since only the mended night's exports had been loaded. And a command that was killed between its own COPY and the replay of a later date's left that date reading the wrong file.
-Both were wrong answers, and their seeds are among `DatedNightsFuzzTest.ONCE_FAILED`.
+Both were wrong answers. A third bug recorded the steps of a branch in the order of their ids, so a corrected COPY seemed newer than its reader, and the mend never ended.
+Their seeds are among `DatedNightsFuzzTest.ONCE_FAILED`.
 
 The two planners never ran side by side. The old one's tests were kept instead, and those that expected `stale` now expect the mended tables. No fuzzer of nights kills a coordinator's process.
 
@@ -40,4 +41,4 @@ The two planners never ran side by side. The old one's tests were kept instead, 
 - The steps of a batch run one after another, on one connection.
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.
 - A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again.
-- A REPLACE SUBPARTITION that is replayed on a branch reports 0 rows.
+- A REPLACE SUBPARTITION that is replayed on a branch reports no count of rows.

@@ -16,6 +16,7 @@ import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.model.access.UserIdentity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -221,8 +222,13 @@ public final class NightStore {
     return get(resultKeyOf(transaction, step), RESULT);
   }
 
+  /** In the order in which their steps ran. */
   List<DraftResult> results(long transaction) {
-    return decode(pages.under(DRAFTS.and(transaction).and(1)), RESULT).toList();
+    return decode(pages.under(DRAFTS.and(transaction).and(1)), RESULT)
+        .map(it -> Map.entry(step(it.step()).map(step -> step.progress().job()).orElse(0L), it))
+        .sorted(Map.Entry.comparingByKey())
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
   void put(long transaction, DraftResult result) {

@@ -12,6 +12,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.sql.statement.SqlStatement;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -88,7 +89,12 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
         branch.prepare(
             step.job().settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
         call(branch, batch.before().get(step));
-        results.put(step, done(branch.run(plan.sendingOf(step), receiptOf(step)), start));
+        long rows = branch.run(plan.sendingOf(step), receiptOf(step));
+        // The tag of an ALTER TABLE has no count, and a branch has no key to look it up by.
+        boolean isCounted =
+            step.job().statements().stream()
+                .noneMatch(SqlStatement.ReplaceSubpartition.class::isInstance);
+        results.put(step, isCounted ? done(rows, start) : done("replaced", start));
       }
       branch.prepare(
           current.job().settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
@@ -181,9 +187,13 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
   }
 
   private static JobGraphRunner.Result done(long rows, long start) {
+    return done(String.format(Locale.ROOT, "%,d rows", rows), start);
+  }
+
+  private static JobGraphRunner.Result done(String outcome, long start) {
     return new JobGraphRunner.Result(
         JobGraphRunner.JobEndState.DONE,
-        String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
+        String.format(Locale.ROOT, "%s, %.2f s", outcome, (System.nanoTime() - start) / 1e9));
   }
 
   private static JobGraphRunner.Result failure(

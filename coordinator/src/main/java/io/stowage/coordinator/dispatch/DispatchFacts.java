@@ -6,7 +6,9 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.TableWrite;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.WorkerActivity;
@@ -104,10 +106,15 @@ final class DispatchFacts implements Facts<TaskExecution> {
     return run.stage().onlyForwards() ? List.of() : candidates.candidatesOf(run);
   }
 
-  /** Tasks that are repeated keep the whole job waiting, so they are spread even if joined. */
+  /**
+   * Tasks that are repeated keep the whole job waiting, so they are spread even if joined. A second
+   * layout lies on only two members of a copyset, and nobody waits for it.
+   */
   @Override
   public boolean isPinned(TaskExecution run) {
     return run.assignment().readsAlignedOutputs()
+        || (run.stage().plan().operator() instanceof TableWrite plan
+            && SecondLayout.isStoredName(plan.write().table()))
         || (run.stage().isJoinedInPlace() && !run.stage().isFinished());
   }
 

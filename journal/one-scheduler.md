@@ -36,6 +36,8 @@ With one task for each worker it is 1.95, and no scheduler can do better.
 - **The search looked at the last eight tasks of a queue.** After a few moves those were all the slow worker's, so no chain went on. Lagging workers cost up to 1.99 times at eight tasks. It now looks at both ends.
 - **Slow workers earned the credit for their own hedges,** since the budget counted their time. With a third of the workers slow, 20% of the work was repeated. It now counts a typical worker's time, and under 6% is.
 - **An output on a slow sender was never hedged.** Every helper seemed overdue, because its own readers were waiting for that very output.
+- **Every row was guessed to cost 100 ns** until a stage's first answer. That is several times too much for a plain scan, and would have spread small jobs again. The guess is now the planner's own.
+- **Writers of a second layout were recalled** to the third member of their copyset, which made a further copy. They now stay.
 
 ## Noise
 Among 48 workers, some pair's queues always differ by enough to seem worth a move. So paces within 1.5 times of the mean count as equal, and the first quarter of a second that a batch is late counts for nothing.

@@ -15,7 +15,7 @@ final class Backlog<T> {
   /** Whether it waits for an earlier stage's outputs. */
   boolean isStalled;
 
-  private long rows;
+  private long work;
 
   Backlog(WorkerAgenda<T> agenda, StageNode<T> stage, int part) {
     this.agenda = agenda;
@@ -30,13 +30,13 @@ final class Backlog<T> {
     } else {
       tasks.addFirst(task);
     }
-    rows += task.rows;
+    work += task.work;
     task.state = TaskNode.State.WAITING;
   }
 
   void remove(TaskNode<T> task) {
     tasks.remove(task);
-    rows -= task.rows;
+    work -= task.work;
     task.state = TaskNode.State.IDLE;
   }
 
@@ -52,6 +52,6 @@ final class Backlog<T> {
   }
 
   double time() {
-    return stage.timeOf((double) rows);
+    return stage.timeOf((double) work);
   }
 }

@@ -32,13 +32,13 @@ public final class Batch<T> {
   final SequencedSet<TaskNode<T>> nodes;
   final long startedAt;
 
-  /** The share of its rows that repeat work which may yet be had from elsewhere. */
+  /** The share of its work that repeats work which may yet be had from elsewhere. */
   final double hedgedShare;
 
   /** The outputs that it may be waiting for, with their tasks' {@link TaskNode#chosenRun} then. */
   final Map<TaskNode<T>, Integer> slowInputs = new LinkedHashMap<>();
 
-  long rows;
+  long work;
   double charged;
   long notRecalledBefore;
   boolean isRunning = true;
@@ -57,10 +57,10 @@ public final class Batch<T> {
     this.startedAt = now;
     this.observedAt = now;
     this.notRecalledBefore = now;
-    this.rows = tasks.stream().mapToLong(task -> task.rows).sum();
+    this.work = tasks.stream().mapToLong(task -> task.work).sum();
     this.hedgedShare =
-        tasks.stream().filter(TaskNode::wouldBeHedge).mapToDouble(task -> (double) task.rows).sum()
-            / (double) rows;
+        tasks.stream().filter(TaskNode::wouldBeHedge).mapToDouble(task -> (double) task.work).sum()
+            / (double) work;
     tasks.forEach(task -> task.runs.add(this));
   }
 
@@ -91,14 +91,14 @@ public final class Batch<T> {
 
   void remove(TaskNode<T> task) {
     if (nodes.remove(task)) {
-      rows -= task.rows;
+      work -= task.work;
       task.runs.remove(this);
     }
   }
 
   /** How long it would take a typical, idle worker with as many cores as its own. */
   double time() {
-    return stage.timeOf((double) rows) / Math.clamp(nodes.size(), 1, agenda.cores());
+    return stage.timeOf((double) work) / Math.clamp(nodes.size(), 1, agenda.cores());
   }
 
   /** An interval counts only as far as the observations at both its ends agree. */

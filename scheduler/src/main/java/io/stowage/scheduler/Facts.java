@@ -42,8 +42,8 @@ public interface Facts<T> {
 
   List<Input<T>> inputsOf(T task);
 
-  /** About how many rows it reads. */
-  long rowsOf(T task);
+  /** A guess at how long it takes one core. The stage's first answers correct it. */
+  long workOf(T task);
 
   /** Where a task whose inputs can be read runs, unless another worker would end it sooner. */
   Optional<WorkerId> homeOf(T task);

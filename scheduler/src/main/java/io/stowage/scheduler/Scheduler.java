@@ -39,8 +39,8 @@ public final class Scheduler<T> {
   private static final long LATEST_REVIEW = Duration.ofSeconds(1).toNanos();
   private static final long PARKING_TIME = Duration.ofMillis(250).toNanos();
 
-  /** Starting and reporting a task costs as much as this many rows. */
-  private static final long ROWS_OF_ANY_TASK = 20_000;
+  /** What it takes to start and report a task. */
+  private static final long WORK_OF_ANY_TASK = Duration.ofMillis(2).toNanos();
 
   private final Facts<T> facts;
   private final Fleet<T> fleet;
@@ -217,8 +217,8 @@ public final class Scheduler<T> {
   }
 
   private void size(TaskNode<T> task) {
-    if (task.rows == 0) {
-      task.rows = ROWS_OF_ANY_TASK + facts.rowsOf(task.subject);
+    if (task.work == 0) {
+      task.work = WORK_OF_ANY_TASK + facts.workOf(task.subject);
     }
   }
 

@@ -7,9 +7,6 @@ import java.util.function.ToIntFunction;
 
 /** A stage as the scheduler sees it: its tasks, and how long they have turned out to take. */
 public final class StageNode<T> {
-  /** What a row is taken to cost until the stage's first tasks have ended. */
-  private static final double GUESSED_NANOS_PER_ROW = 100;
-
   private final List<TaskNode<T>> tasks;
 
   /** The tasks whose outputs cannot be read now, and those whose outputs lie on lagging workers. */
@@ -21,7 +18,7 @@ public final class StageNode<T> {
   final Set<TaskNode<T>> waiters = new LinkedHashSet<>();
 
   private int reported;
-  private double measuredRows;
+  private double measuredWork;
   private double measuredNanos;
 
   /** Only tasks of the same {@code part} can be sent in one message. */
@@ -34,13 +31,13 @@ public final class StageNode<T> {
     return tasks;
   }
 
-  /** How long so many rows take one core of a typical, idle worker. */
-  double timeOf(double rows) {
-    return rows * (isMeasured() ? measuredNanos / measuredRows : GUESSED_NANOS_PER_ROW);
+  /** How long so much guessed work takes one core of a typical, idle worker. */
+  double timeOf(double work) {
+    return work * (isMeasured() ? measuredNanos / measuredWork : 1);
   }
 
   boolean isMeasured() {
-    return measuredRows > 0;
+    return measuredWork > 0;
   }
 
   /** Whether enough of its tasks have ended to say that another is late. */
@@ -48,8 +45,8 @@ public final class StageNode<T> {
     return isMeasured() && 2 * reported >= tasks.size();
   }
 
-  void measure(double rows, double nanos) {
-    measuredRows += rows;
+  void measure(double work, double nanos) {
+    measuredWork += work;
     measuredNanos += nanos;
   }
 

@@ -63,7 +63,7 @@ public final class TaskNode<T> {
   @Nullable Batch<T> fetchedBy;
 
   /** Zero until the task is first placed. */
-  long rows;
+  long work;
 
   /** The backlog that waits with this blocked task, since its tasks have the same senders. */
   @Nullable Backlog<T> stalls;
@@ -96,7 +96,7 @@ public final class TaskNode<T> {
   }
 
   double time() {
-    return stage.timeOf((double) rows);
+    return stage.timeOf((double) work);
   }
 
   /** Whether a run is under way that can be expected to end. */

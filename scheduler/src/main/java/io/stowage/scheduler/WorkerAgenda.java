@@ -126,12 +126,12 @@ final class WorkerAgenda<T> {
     }
     long taken = now - Math.max(servingSince, batch.startedAt);
     servingSince = now;
-    if (hasSucceeded && batch.rows > 0) {
+    if (hasSucceeded && batch.work > 0) {
       double typical = (double) taken * pace();
       if (batch.stage.isMeasured()) {
         lateness = (lateness + latenessOf(typical, batch.time())) / 2;
       }
-      batch.stage.measure((double) batch.rows, typical * Math.min(batch.size(), cores()));
+      batch.stage.measure((double) batch.work, typical * Math.min(batch.size(), cores()));
     }
     return taken;
   }

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class UnevenFleet implements Facts<UnevenFleet.Split> {
   static final long SECOND = 1_000_000_000;
   private static final long ONE_WAY = SECOND / 1000;
-  private static final long NANOS_PER_ROW = 150;
 
   /** One task, which takes a typical worker {@code time}. */
   static final class Split {
@@ -310,10 +309,10 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
         : List.of(new Input<>(stages.get(split.stage - 1), Optional.empty(), true));
   }
 
-  /** The scheduler is not told how tasks differ. */
+  /** The scheduler guesses too low, and is not told how tasks differ. */
   @Override
-  public long rowsOf(Split split) {
-    return taskTime / NANOS_PER_ROW;
+  public long workOf(Split split) {
+    return taskTime * 2 / 3;
   }
 
   @Override

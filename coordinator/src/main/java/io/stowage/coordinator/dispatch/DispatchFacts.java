@@ -75,8 +75,9 @@ final class DispatchFacts implements Facts<TaskExecution> {
   }
 
   @Override
-  public long rowsOf(TaskExecution run) {
-    return run.assignment().inputs().values().stream().mapToLong(it -> rowsOf(it, run)).sum();
+  public long workOf(TaskExecution run) {
+    long rows = run.assignment().inputs().values().stream().mapToLong(it -> rowsOf(it, run)).sum();
+    return Math.round((double) rows * run.stage().workPerRow());
   }
 
   private long rowsOf(AssignedInput input, TaskExecution run) {

@@ -3,6 +3,7 @@ package io.stowage.coordinator.dispatch;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.coordinator.taskplanning.WorkEstimate;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
@@ -42,6 +43,7 @@ public final class StageExecution {
   private final StageNode<TaskExecution> node;
   private final boolean usesNetwork;
   private final boolean sharesWork;
+  private final double workPerRow;
   private long outputsVersion;
   private int reportedTasks;
   private DataSize reportedOutput = DataSize.ZERO;
@@ -77,6 +79,7 @@ public final class StageExecution {
                 known.computeIfAbsent(
                     run.assignment().cuts().orElse(null),
                     _ -> parts.computeIfAbsent(run.assignment().cuts(), _ -> parts.size())));
+    this.workPerRow = WorkEstimate.perRow(plan);
     this.usesNetwork =
         plan.nodes()
             .map(PhysicalPlan::operator)
@@ -163,6 +166,10 @@ public final class StageExecution {
 
   TaskCounters reportedCounters() {
     return reportedCounters;
+  }
+
+  double workPerRow() {
+    return workPerRow;
   }
 
   StageNode<TaskExecution> node() {

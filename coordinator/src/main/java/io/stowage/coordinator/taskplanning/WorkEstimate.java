@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
@@ -21,6 +22,8 @@ public final class WorkEstimate {
 
   /** Its time on a gigabit link, if it is sent at half its size. */
   private static final double RECEIVED_BYTE = 4;
+
+  private static final double HEAVIEST_ROW = 800;
 
   private WorkEstimate() {}
 
@@ -54,8 +57,29 @@ public final class WorkEstimate {
   }
 
   static double toReceive(Collection<TaskOutput> outputs) {
-    DataSize size = outputs.stream().map(TaskOutput::measure).reduce(DataSize.ZERO, DataSize::plus);
+    return toReceive(
+        outputs.stream().map(TaskOutput::measure).reduce(DataSize.ZERO, DataSize::plus));
+  }
+
+  private static double toReceive(DataSize size) {
     return size.rows() * RECEIVED_ROW + size.bytes() * RECEIVED_BYTE;
+  }
+
+  /** For each row that a stage reads. Estimates can be far off, so the result is bounded. */
+  public static double perRow(PhysicalPlan stage) {
+    double work = 0;
+    double rows = 1;
+    for (PhysicalPlan node : stage.nodes().toList()) {
+      DataSize size = node.estimate();
+      rows += node.inputs().isEmpty() ? size.rows() : 0;
+      work += toCompute(node);
+      if (node.operator() instanceof TableScan scan) {
+        work += toRead(scan, size.rows());
+      } else if (node.operator() instanceof Exchange) {
+        work += toReceive(size);
+      }
+    }
+    return Math.clamp(work / rows, COMPUTED_ROW, HEAVIEST_ROW);
   }
 
   private static long storedRows(TableScan scan, DataLocations data) {

@@ -78,3 +78,17 @@ The file `witnessed` is still written, so earlier stores open as they are. A fil
 ## Caches on another JDK
 The JVM ignores a cache that another JDK has made. A build now records its JDK. `stowage up` trains it again if that differs, and `stowage node` says how to.
 A worker under 512 MB logs that it lacks the optimizing compiler.
+
+A training takes about 400 CPU seconds.
+
+## Where it stands
+Two clusters took turns: 04b6a0b5, and this work together with narrower widths and fewer workers for a job. Milliseconds for a job in all nodes, and those of the compilers:
+
+| | 04b6a0b5 | Now |
+|---|---|---|
+| Scale 0.01 on four workers, jobs 1,281 to 1,600 | 139 + 19 | 98 + 26 |
+| Of that: workers; coordinator; three catalog members | 65; 39; 35 | 40; 26; 33 |
+| Scale 1 on eight workers, jobs 481 to 800 | 389 + 68 | 319 + 93 |
+
+The goal of 50 ms for an empty job was missed. The catalog is now a third of it, and half of the catalog's time is in the kernel and the JVM, for syncs, sockets and waking threads.
+Calls still change threads six times. Folding the output checksum into packing was not tried, since that checksum has 1.1% of the night at scale 5.

@@ -34,9 +34,13 @@ They found that the replay of an earlier date read the exports of later ones, si
 Both were wrong answers. A third bug recorded the steps of a branch in the order of their ids, so a corrected COPY seemed newer than its reader, and the mend never ended.
 Their seeds are among `DatedNightsFuzzTest.ONCE_FAILED`.
 
+Twelve ordinary nights were each mended alone, after the next night, and after a stranger's append. All 36 ended as a first run on the corrected source does.
+
 The two planners never ran side by side. The old one's tests were kept instead, and those that expected `stale` now expect the mended tables. No fuzzer of nights kills a coordinator's process.
 
 ## Open problems
+- A night of 9,000 jobs should start, and find nothing to do, within 5 s. That has not been shown. With a load of 130 on 32 cores and an untrained build, its first job ended after 16 s, and a repeat took 33 to 43 s, of which the command's CPU had 11 s.
+  A third of that was parsing. Files are now parsed in parallel, which has not been timed.
 - What a removed statement wrote stays, unless a new one writes the same table. That falls short of the invariant on purpose: a wrong `--param` or search path must not empty another table.
 - The steps of a batch run one after another, on one connection.
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.

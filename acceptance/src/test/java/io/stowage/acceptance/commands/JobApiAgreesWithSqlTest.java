@@ -89,7 +89,7 @@ final class JobApiAgreesWithSqlTest {
 
   /** These need a session. */
   private static final String OTHER_KINDS =
-      "Begin Commit Rollback Savepoint SetSetting ResetSetting ShowSetting OnConnection Empty CopyIn CopyOut CreateTableFrom";
+      "Begin Commit Rollback Savepoint SetSetting ResetSetting ShowSetting OnConnection Empty CopyIn CopyOut CreateTableFrom CallNight";
 
   @AutoClose private final CommandTestbed bySql = new CommandTestbed();
   @AutoClose private final CommandTestbed byApi = new CommandTestbed();

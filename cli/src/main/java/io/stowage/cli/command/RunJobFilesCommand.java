@@ -13,13 +13,14 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -120,15 +121,18 @@ public final class RunJobFilesCommand extends CliSubcommand {
               "No file has " + placeholder + ", so every date would do the same.");
           values.put(it.parameter(), it.date());
         });
-    List<ScriptJob> jobs = new ArrayList<>();
-    texts.forEach(
-        (file, text) ->
-            jobs.addAll(
-                JobFileParser.parse(
-                    file.toString(),
-                    realPath(file).toString(),
-                    ScriptParameters.fill(file.toString(), text, values))));
-    return jobs;
+    Function<Map.Entry<Path, String>, List<ScriptJob>> parse =
+        file -> {
+          String path = file.getKey().toString();
+          return JobFileParser.parse(
+              path,
+              realPath(file.getKey()).toString(),
+              ScriptParameters.fill(path, file.getValue(), values));
+        };
+    return texts.entrySet().stream()
+        .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), parse))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns whether all its jobs are done. */

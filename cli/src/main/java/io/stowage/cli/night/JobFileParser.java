@@ -59,8 +59,8 @@ public final class JobFileParser {
 
   /** Whether it is a SET or RESET that outlasts its transaction. */
   static boolean changesSession(SqlStatement statement) {
-    TokenCursor tokens = TokenCursor.of(statement.text());
-    return isSetting(statement) && !tokens.peek(1).isOneOf(FOR_ONE_TRANSACTION);
+    return isSetting(statement)
+        && !TokenCursor.of(statement.text()).peek(1).isOneOf(FOR_ONE_TRANSACTION);
   }
 
   private static boolean isSetting(SqlStatement statement) {

@@ -56,6 +56,10 @@ public final class SimulationRunner {
     return runAlone(load("HousekeepingScenario"), seed, false);
   }
 
+  static SimulationResult runSubpartitionRaces(long seed) {
+    return runAlone(load("SubpartitionRaceScenario"), seed, false);
+  }
+
   static SimulationResult runGrowingTable(long seed) {
     return runAlone(load("GrowingTableScenario"), seed, false);
   }

@@ -340,7 +340,7 @@ public sealed interface TableChange {
 
   /**
    * Deletes some rows and adds others, as DELETE, UPDATE and MERGE do. The attempt must have pinned
-   * the target, and its rows must not have changed since.
+   * the target, and the rows on which it {@linkplain SubpartitionDependency depends} must not have changed since.
    *
    * @param added the new rows, perhaps none. Its unique keys are ignored.
    * @param deletions for the files that lose some of their rows
@@ -380,6 +380,10 @@ public sealed interface TableChange {
     /** The table's files that lose rows. */
     public List<FileId> touched() {
       return Stream.concat(deletions.stream().map(Deletion::file), dropped.stream()).toList();
+    }
+
+    public ChangeRows withUniqueKeys(List<List<Integer>> others) {
+      return new ChangeRows(added, deletions, dropped, others, privileges, recipe);
     }
 
     private ChangeRows replacingFiles(List<DataFile> files) {

@@ -9,7 +9,8 @@ import java.util.Optional;
  *
  * @param first where their list begins
  * @param holdersDigest differs whenever any of them has other holders
- * @param subpartitions at least those that the table has. Empty if they are too many for a reply.
+ * @param subpartitions at least those that the table has. Empty if it has no subpartitioning, or
+ *     too many values for a reply.
  */
 public record UnlistedFiles(
     ManifestPosition first, long holdersDigest, Optional<List<Value>> subpartitions) {}

@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.model.type.Value;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -89,6 +90,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * holders.
    */
   record ListLiveFiles(Optional<FileId> after) implements CatalogQuery<List<DataFile>> {}
+
+  /** As in {@code UnlistedFiles}. Empty also if there is no such table. */
+  record ListSubpartitions(String table) implements CatalogQuery<Optional<List<Value>>> {}
 
   /** The numbers of the open transactions that have changed a table. */
   record ListChangingTransactions(String table) implements CatalogQuery<List<Long>> {}

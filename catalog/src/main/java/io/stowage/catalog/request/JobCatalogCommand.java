@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.ChangedFiles;
 import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobFailure;
@@ -95,12 +96,18 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    *
    * @param newcomers holders that registered during the attempt, each with the incarnation that
    *     confirmed all the copies listed for it
+   * @param dependency if absent, a change that needs its target's rows needs all of them unchanged
    */
   record Commit(
-      long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics)
+      long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics,
+      Optional<SubpartitionDependency> dependency)
       implements JobCatalogCommand<CommitReply> {
+    public Commit(long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics) {
+      this(job, attempt, change, newcomers, metrics, Optional.empty());
+    }
+
     public Commit with(TableChange other) {
-      return new Commit(job, attempt, other, newcomers, metrics);
+      return new Commit(job, attempt, other, newcomers, metrics, dependency);
     }
   }
 

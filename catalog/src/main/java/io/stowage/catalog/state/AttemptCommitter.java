@@ -93,9 +93,8 @@ final class AttemptCommitter {
         && !editor.names().scopedNameOf(name).equals(scopedName)) {
       return new CommitReply.Conflict("another sending of the transaction was committed");
     }
-    Optional<String> conflict =
-        new CommitConflictDetector(tables, attempt, target, nodes.clusterVersion())
-            .conflict(command.change());
+    var detector = new CommitConflictDetector(tables, attempt, target, nodes.clusterVersion(), command.dependency());
+    Optional<String> conflict = detector.conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());
     }
@@ -134,8 +133,8 @@ final class AttemptCommitter {
       return new CommitReply.Deferred(awaited.get().id());
     }
     TableChange change =
-        command
-            .change()
+        detector
+            .rebased(command.change())
             .withFiles(
                 command.change().files().stream()
                     .map(file -> withValidReceipts(file, command))

@@ -118,6 +118,10 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadManifest(String name) -> manifest(names.keyOf(name));
       case CatalogQuery.ReadFirstManifestPage(String name) -> firstPage(names.keyOf(name));
       case CatalogQuery.ReadNextManifestPage(ManifestPosition from) -> nextPage(from);
+      case CatalogQuery.ListSubpartitions(String name) -> {
+        TableVersionSet table = tables.versionsOf(names.keyOf(name));
+        yield () -> table.current().flatMap(it -> ManifestPager.forOneReply().subpartitions(table, it));
+      }
       case CatalogQuery.ListLiveFiles(Optional<FileId> after) ->
           ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
       case CatalogQuery.ListChangingTransactions(String table) ->

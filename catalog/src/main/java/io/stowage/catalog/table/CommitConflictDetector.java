@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
@@ -25,10 +26,12 @@ public final class CommitConflictDetector {
   private final JobAttempt attempt;
   private final String key;
   private final int clusterVersion;
+ private final Optional<SubpartitionDependency> dependency;
 
   /** The attempt must have a target, and {@code key} is that of what its name means now. */
   public CommitConflictDetector(
-      TableMetadataStore tables, JobAttempt attempt, String key, int clusterVersion) {
+      TableMetadataStore tables, JobAttempt attempt, String key, int clusterVersion, Optional<SubpartitionDependency> dependency) {
+ this.dependency = dependency;
     this.tables = tables;
     this.attempt = attempt;
     this.key = key;
@@ -77,7 +80,7 @@ public final class CommitConflictDetector {
               && (!attempt.readsTarget() || hasSameRows(table));
       case TableChange.Append append ->
           table.layoutVersion() == append.layoutVersion()
-              && (table.declaredKeys().isEmpty() || (attempt.readsTarget() && hasSameRows(table)));
+              && (table.declaredKeys().isEmpty() || (attempt.readsTarget() && hasNeededRows(table, append)));
       case TableChange.Rewrite rewrite ->
           table.layoutVersion() == rewrite.layoutVersion()
               && table.dataVersion() == rewrite.dataVersion()
@@ -88,8 +91,7 @@ public final class CommitConflictDetector {
           convert.fields().wasPlannedFor(table)
               && table.dataVersion() == convert.dataVersion()
               && retypesAllLayouts(table, convert);
-      case TableChange.ChangeRows rows ->
-          hasSameRows(table)
+      case TableChange.ChangeRows rows -> hasNeededRows(table, rows.added())
               && hasSameLayout(table)
               && (!rows.isPatch() || table.recipe().isPresent())
               && areUnchanged(rows.touched(), TablePart.WHOLE);
@@ -156,6 +158,40 @@ public final class CommitConflictDetector {
 
   private TableManifest pinned(List<FileId> only) {
     return TableExcerpt.of(tables.versionsOf(key), pinnedVersion(), only.stream()).manifest();
+  }
+
+  /**
+   * A change without a conflict, as it applies to the table now. The keys that its attempt has
+   * inferred for the table do not hold for rows that others have written since.
+   */
+  public TableChange rebased(TableChange change) {
+    if (!(change instanceof TableChange.ChangeRows rows)) {
+      return change;
+    }
+    Table table = tables.table(key).orElseThrow();
+    return hasSameRows(table)
+        ? rows
+        : rows.withUniqueKeys(rows.added().files().isEmpty() ? table.uniqueKeys() : List.of());
+  }
+
+  /** Whether the subpartitions on which the change depends still have the rows that it read. */
+  private boolean hasNeededRows(Table table, TableChange.Append added) {
+    if (hasSameRows(table)) {
+      return true;
+    }
+    if (dependency.isEmpty()
+        || !hasSameLayout(table)
+        || table.layout().subpartitioning().isEmpty()
+        || !(added.files().isEmpty() || added.layout().equals(table.layout()))) {
+      return false;
+    }
+    TableVersionSet versions = tables.versionsOf(key);
+    TableVersion current = versions.current().orElseThrow();
+    return current
+        .dataFilesUnlike(pinnedVersion(), versions::group)
+        .plus(pinnedVersion().dataFilesUnlike(current, versions::group))
+        .map(versions::group, AttemptFileGroup::subpartition)
+        .noneMatch(changed -> changed.map(dependency.get()::includes).orElse(true));
   }
 
   private boolean hasSameRows(Table table) {

@@ -136,16 +136,8 @@ public final class KeptVersionStore {
   /** Empty if more than {@code mostFiles} differ. Both versions must be live. */
   public Optional<VersionDifference> difference(
       TableVersion before, TableVersion after, int mostFiles) {
-    StoredFileSet edited =
-        StoredFileSet.of(
-            Sets.symmetricDifference(
-                    before.deletionVectors().byDataFile().entrySet(),
-                    after.deletionVectors().byDataFile().entrySet())
-                .stream()
-                .map(Map.Entry::getKey),
-            this::liveGroup);
-    StoredFileSet lost = before.files().minus(after.files().minus(edited));
-    StoredFileSet gained = after.files().minus(before.files().minus(edited));
+    StoredFileSet lost = before.dataFilesUnlike(after, this::liveGroup);
+    StoredFileSet gained = after.dataFilesUnlike(before, this::liveGroup);
     return MetadataSize.sum(lost.plus(gained).positions().values(), BitSet::cardinality) > mostFiles
         ? Optional.empty()
         : Optional.of(new VersionDifference(manifest(before, lost), manifest(after, gained)));

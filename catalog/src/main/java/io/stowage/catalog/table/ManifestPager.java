@@ -71,13 +71,17 @@ public final class ManifestPager {
       }
     }
     ManifestPage none = new ManifestPager(0).page(versionSet, version, start);
-    List<Value> subpartitions = version.subpartitions(versionSet::group);
-    room -= MetadataSize.sum(subpartitions, MetadataSize::of);
     return new Opening(
         none.manifest(),
-        Optional.of(
-            new UnlistedFiles(
-                start, none.holdersDigest(), Optional.of(subpartitions).filter(_ -> room > 0))));
+        Optional.of(new UnlistedFiles(start, none.holdersDigest(), subpartitions(versionSet, version))));
+  }
+
+  /** As in {@link UnlistedFiles}. */
+  public Optional<List<Value>> subpartitions(TableVersionSet versionSet, TableVersion version) {
+    List<Value> values = version.subpartitions(versionSet::group);
+    room -= MetadataSize.sum(values, MetadataSize::of);
+    return Optional.of(values)
+        .filter(_ -> room > 0 && version.table().layout().subpartitioning().isPresent());
   }
 
   private static ManifestPosition start(

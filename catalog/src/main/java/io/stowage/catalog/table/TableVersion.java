@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.TableGoals;
@@ -182,6 +183,19 @@ public final class TableVersion {
   /** Its data files and deletion vectors. */
   StoredFileSet ownFiles() {
     return files.plus(deletionVectors.files());
+  }
+
+  /** Its data files that the other version lacks, or has with other rows deleted. */
+  StoredFileSet dataFilesUnlike(TableVersion other, LongFunction<AttemptFileGroup> groups) {
+    StoredFileSet edited =
+        StoredFileSet.of(
+            Sets.symmetricDifference(
+                    deletionVectors.byDataFile().entrySet(),
+                    other.deletionVectors.byDataFile().entrySet())
+                .stream()
+                .map(Map.Entry::getKey),
+            groups);
+    return files.minus(other.files.minus(edited));
   }
 
   StoredFileSet ownFilesNotIn(TableVersion other) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.catalogclient;
 
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.job.JobAttempt;
@@ -137,6 +138,11 @@ public final class JobCatalogClient {
   /** Whether this coordinator, or one before it, has tried to begin the job. */
   public boolean hasBegun() {
     return turn > 0;
+  }
+
+  /** Whether it may have begun a second attempt, for which younger writers of its table wait. */
+  public boolean mayBeAwaited() {
+    return turn > 1;
   }
 
   /** Whether an older job that writes the same table has not ended. It will win against this. */
@@ -324,11 +330,11 @@ public final class JobCatalogClient {
         .orElseThrow();
   }
 
-  /** {@code newcomers} is as in {@link JobCatalogCommand.Commit}. */
+  /** {@code newcomers} and {@code dependency} are as in {@link JobCatalogCommand.Commit}. */
   public CommitReply commit(
-      long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics jobMetrics) {
+      long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics jobMetrics, Optional<SubpartitionDependency> dependency) {
     return commits.send(
-        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, newcomers, jobMetrics));
+        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, newcomers, jobMetrics, dependency));
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {

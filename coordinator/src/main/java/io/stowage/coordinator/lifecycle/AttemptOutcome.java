@@ -38,6 +38,6 @@ sealed interface AttemptOutcome {
   /** Another job changed the target first. */
   record WriteConflict(String reason) implements AttemptOutcome {}
 
-  /** Its plan shows a large job, which waits in the queue again and is then planned afresh. */
+  /** The job has had to wait, or is large and must, and is then planned afresh. */
   record Requeued() implements AttemptOutcome {}
 }

@@ -56,7 +56,7 @@ record CoordinatorContext(
     ExchangeRequestBudget exchangeRequests,
     SystemTableReadLimiter largeReads,
     BatchedJobRequests batchedRequests,
-    SharedFileLists fileLists,
+    SharedFileLists fileLists, WriterQueue writers,
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
     WorkloadProfileUpdater workload,

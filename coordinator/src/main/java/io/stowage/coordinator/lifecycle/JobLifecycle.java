@@ -1,5 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.model.schema.ObjectNames;
+import io.stowage.coordinator.statement.WriterClaim;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
@@ -79,7 +81,8 @@ final class JobLifecycle {
 
   private final RetryBackoff lateCopies =
       new RetryBackoff(Duration.ofMillis(200), Duration.ofSeconds(1), Duration.ofSeconds(2));
-  private boolean patchesAgain;
+  private Optional<WriterQueue.Place> place = Optional.empty();
+ private boolean patchesAgain;
   private int conflicts;
 
   /** Leaves the current attempt's place and memory to other jobs. */
@@ -142,8 +145,8 @@ final class JobLifecycle {
     } catch (StowageException e) {
       return fail(e);
     } finally {
-      if (!delivering) {
-        stopWatching();
+      place.ifPresent(WriterQueue.Place::leave);
+      if (!delivering) { stopWatching();
       }
     }
   }
@@ -240,6 +243,10 @@ final class JobLifecycle {
     } catch (StowageException e) {
       return new AttemptOutcome.Recorded(recorder.earlierJobOrThrow(e));
     }
+    Optional<AttemptOutcome> waited = planned.claim().flatMap(claim -> awaitWriters(claim, ticket));
+    if (waited.isPresent()) {
+      return waited.get();
+    }
     // A claim by maintenance could make a user's job wait. Its operators spill like any others.
     // So do those of a query of system tables, which must itself wait for no job.
     boolean claims = !request.jobSettings().isMaintenance() && isJob();
@@ -270,9 +277,44 @@ final class JobLifecycle {
     }
   }
 
-  private void leaveToOthers(
-      AdmissionQueue.Ticket ticket, MemoryAdmissionController.MemoryClaim memory) {
+  /**
+   * Takes a place among the target's writers. Empty if the job need not wait, and so keeps its plan.
+   * A job that others may be waiting for, in the catalog or for its pool, never waits here, and a transaction's or a
+   * temporary table has no other writers.
+   */
+  private Optional<AttemptOutcome> awaitWriters(WriterClaim claim, AdmissionQueue.Ticket ticket) {
+    if (place.isPresent() || jobClient.mayBeAwaited() || (jobClient.hasBegun() && ticket.pool().limitsJobs())
+        || jobClient.isSuspect()
+        || request.jobSettings().scope().transaction() != 0
+        || ObjectNames.isTemporary(claim.target().name())) {
+      return Optional.empty();
+    }
+    WriterQueue.Place own =
+        context.writers().join(
+                jobClient.wantsReceipt() ? new WriterClaim(claim.target(), PinnedInputs.Selector.ALL) : claim);
+    place = Optional.of(own);
+    if (!own.hasRivals(context.catalog())) {
+      return Optional.empty();
+    }
+    Optional<JobRecord> first = jobClient.submit();
+    if (first.isPresent()) {
+      return Optional.of(new AttemptOutcome.Recorded(first.get()));
+    }
+    leavePlaceToOthers(ticket);
+    metrics.queueing(
+        () ->
+            monitor.waiting(
+                () -> "earlier jobs that change table " + claim.target().name(),
+                () -> cancellation.during(own::await)));
+    return Optional.of(new AttemptOutcome.Requeued());
+  }
+
+  private void leaveToOthers(AdmissionQueue.Ticket ticket, MemoryAdmissionController.MemoryClaim memory) {
     memory.close();
+    leavePlaceToOthers(ticket);
+  }
+
+  private void leavePlaceToOthers(AdmissionQueue.Ticket ticket) {
     // A job that has begun counts against its pool's limit until it ends.
     if (!jobClient.hasBegun() || !ticket.pool().limitsJobs()) {
       ticket.stepAside();

@@ -140,7 +140,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new ExchangeRequestBudget(),
             new SystemTableReadLimiter(LARGE_READ_PATIENCE, LARGE_READ_ROOM_BYTES),
             new BatchedJobRequests(this.catalog),
-            new SharedFileLists(this.catalog),
+            new SharedFileLists(this.catalog), new WriterQueue(),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
             new WorkloadProfileUpdater(this.catalog),

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
@@ -88,7 +89,8 @@ public final class AttemptContext implements AutoCloseable {
   private final JobMetricsCollector metrics;
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
   private Optional<PinnedInputs> pinnedInputs = Optional.empty();
-  private Optional<ExternalSink> sink = Optional.empty();
+  private Optional<SubpartitionDependency> dependency = Optional.empty();
+ private Optional<ExternalSink> sink = Optional.empty();
   private List<WrittenObject> writtenOutside = List.of();
 
   public AttemptContext(
@@ -383,6 +385,15 @@ public final class AttemptContext implements AutoCloseable {
 
   void noteOutsideSources(List<String> sources) {
     outsideSources = sources;
+  }
+
+  /** Empty if its change depends on all rows of its target, or on none. */
+  public Optional<SubpartitionDependency> dependency() {
+    return dependency;
+  }
+
+  void noteDependency(Optional<SubpartitionDependency> onTarget) {
+    dependency = onTarget;
   }
 
   /** Where the attempt has written outside the cluster, if it has. */

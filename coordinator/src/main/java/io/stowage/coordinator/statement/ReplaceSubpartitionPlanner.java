@@ -1,5 +1,7 @@
 package io.stowage.coordinator.statement;
 
+import java.util.stream.Stream;
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
@@ -50,6 +52,11 @@ record ReplaceSubpartitionPlanner(
     List<TableVersionAssumption> assumptions =
         snapshot.pinning(
             table.name(), insert.map(plan -> plan.checked().assumptions()).orElse(List.of()));
+    var dependencies = new TargetDependencies(snapshot, table);
+    boolean readsOthers =
+        statement.newRows().filter(rows -> !dependencies.readsOnlyOwnSubpartitions(rows)).isPresent();
+    PinnedInputs.Selector files =
+        filesOf(named, newRows.map(snapshot::filesScannedBy).orElse(ScannedFileSelector.NO_SCANS), readsOthers);
     return new PlannedStatement(
         new JobReadWriteSet(
             assumptions,
@@ -60,12 +67,18 @@ record ReplaceSubpartitionPlanner(
         insert
             .map(plan -> JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()))
             .orElse(JobDemand.NONE),
-        filesOf(named, newRows.map(snapshot::filesScannedBy).orElse(ScannedFileSelector.NO_SCANS)),
-        context -> run(named, insert, context));
+        files, Optional.of(new WriterClaim(table, files)),
+        context -> {
+          context.noteDependency(
+              !readsOthers && (subpartitioning.type().isInteger() || subpartitioning.type().isDateOrTime())
+                  ? Optional.of(SubpartitionDependency.only(List.of(named.value().value())))
+                  : dependencies.ofSelected(files, context));
+          return run(named, insert, context);
+        });
   }
 
-  /** Of the target, the files that are dropped and those that the query scans. */
-  private PinnedInputs.Selector filesOf(NamedSubpartition named, ScannedFileSelector scanned) {
+  /** Of the target, the files that are dropped and any others that the query needs. */
+  private PinnedInputs.Selector filesOf(NamedSubpartition named, ScannedFileSelector scanned, boolean readsOthers) {
     return (table, subpartitions) -> {
       FileSelection read = scanned.select(table, subpartitions);
       if (!table.name().equals(statement.table())) {
@@ -75,9 +88,10 @@ record ReplaceSubpartitionPlanner(
           subpartitions
               .filter(
                   all -> !table.layout().subpartitioning().orElseThrow().mayBeStale(all.stream()))
-              .map(all -> FileSelection.of(all.stream().filter(named::names).toList()))
+              .map(all -> Stream.concat(all.stream().filter(named::names), Stream.of(named.value().value())))
+ .map(values -> FileSelection.of(values.toList()))
               .orElse(FileSelection.ALL);
-      return scanned.scansOf(table).findAny().isPresent() ? dropped.or(read) : dropped;
+      return readsOthers && scanned.scansOf(table).findAny().isPresent() ? dropped.or(read) : dropped;
     };
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -74,8 +75,12 @@ final class RowChangePlanner {
         new JobReadWriteSet(
             snapshot.pinning(statement.table(), checked().assumptions()), statement.writes()),
         JobDemand.of(checked().plan(), snapshot.cluster().workers()),
-        snapshot.filesScannedBy(query.query()),
+        files(), Optional.of(new WriterClaim(snapshot.tables().get(statement.table()), files())),
         context -> run(context, answer));
+  }
+
+  private PinnedInputs.Selector files() {
+    return snapshot.filesScannedBy(query.query());
   }
 
   private AttemptResult run(AttemptContext context, Function<AttemptContext, StatementRows> answer)
@@ -106,7 +111,8 @@ final class RowChangePlanner {
             deleting.dropped(),
             uniqueKeys(table, keptRows, written),
             statement.syntax().privileges());
-    boolean changesNothing = change.files().isEmpty() && change.dropped().isEmpty();
+    context.noteDependency(new TargetDependencies(snapshot, table).ofSelected(files(), context));
+ boolean changesNothing = change.files().isEmpty() && change.dropped().isEmpty();
     return new AttemptResult(
         changesNothing ? Optional.empty() : Optional.of(change), answer.apply(context));
   }

@@ -183,6 +183,8 @@ public final class StatementPlanner {
       case SqlStatement.Explain explain
           when explain.statement() instanceof SqlStatement.CreateTableAs create ->
           explain(explain, create, request, job);
+      case SqlStatement.Insert insert ->
+          KeyedInsertRule.applyTo(query(insert, bind(insert, request)), insert, snapshot, job);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
       case SqlStatement.Explain explain ->
           explain(explain, bind(explain.statement(), request), "", Origin.NONE);

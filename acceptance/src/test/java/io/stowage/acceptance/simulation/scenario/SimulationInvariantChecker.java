@@ -1,5 +1,6 @@
 package io.stowage.acceptance.simulation.scenario;
 
+import java.util.TreeMap;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
@@ -236,7 +237,8 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   }
 
   private void began(long job, JobReadWriteSet readWriteSet, BeginReply beginReply) {
-    if (beginReply instanceof BeginReply.Begun attempt) {
+    if (beginReply instanceof BeginReply.Begun unlisted) {
+      BeginReply.Begun attempt = withAllFiles(unlisted);
       for (TableVersionAssumption assumed : readWriteSet.assumptions()) {
         TableManifest input = Objects.requireNonNull(attempt.inputs().get(assumed.table()));
         simulation.check(
@@ -250,6 +252,21 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     } else if (beginReply instanceof BeginReply.Stale) {
       simulation.count("plan stale");
     }
+  }
+
+  /** No simulated table has more than a page of them. */
+  private BeginReply.Begun withAllFiles(BeginReply.Begun reply) {
+    Map<String, TableManifest> inputs = new TreeMap<>(reply.inputs());
+    reply
+        .unlisted()
+        .forEach(
+            (table, files) ->
+                cluster
+                    .catalog
+                    .peek(new CatalogQuery.ReadNextManifestPage(files.first()))
+                    .ifPresent(page -> inputs.put(table, page.manifest())));
+    return new BeginReply.Begun(
+        reply.attempt(), inputs, reply.target(), reply.topologyVersion(), reply.maxTempBytes(), Map.of());
   }
 
   private void tookOver(JobRecord job) {

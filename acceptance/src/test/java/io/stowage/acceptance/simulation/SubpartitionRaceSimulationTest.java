@@ -1,0 +1,13 @@
+package io.stowage.acceptance.simulation;
+
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import static org.assertj.core.api.Assertions.assertThat;
+class SubpartitionRaceSimulationTest {
+  /** {@code SCENARIO=SubpartitionRace scripts/simulate 0 200} runs more. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 1, 2, 3, 100, 101})
+  void theVersionsAreThoseOfASerialOrder(long seed) {
+    assertThat(SimulationRunner.runSubpartitionRaces(seed).violation()).isEmpty();
+  }
+}

@@ -66,6 +66,11 @@ public final class PackedColumns {
     return new PackedColumns(() -> bytes);
   }
 
+  /** Like {@link #fromBytes}, for columns that are here to stay. */
+  public static PackedColumns paged(ByteString stored) {
+    return new PackedColumns(BytePager.current().keep(stored.toByteArray()));
+  }
+
   /** The caller must know that the column has this row. */
   public long get(int column, int row) {
     byte[] bytes = packed.get();

@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import java.util.function.IntSupplier;
+import io.stowage.protocol.version.SoftwareRelease;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryEntry;
@@ -28,12 +30,14 @@ public final class HistoryRetention {
 
   private static final int ROOM_PER_CAPACITY = 2;
 
+  /** A command ends no further version once it has freed the records of some 25,000 files. */
+  private static final long RECORD_BYTES_PER_COMMAND = 1 << 20;
+
   private final HistoryIndex index;
   private final TableMetadataStore tables;
-  private final BooleanSupplier remembersNames;
+  private final IntSupplier clusterVersion;
 
-  HistoryRetention(HistoryIndex index, TableMetadataStore tables, BooleanSupplier remembersNames) {
-    this.remembersNames = remembersNames;
+  HistoryRetention(HistoryIndex index, TableMetadataStore tables, IntSupplier clusterVersion) { this.clusterVersion = clusterVersion;
     this.index = index;
     this.tables = tables;
   }
@@ -186,9 +190,11 @@ public final class HistoryRetention {
 
   private int endEach(Supplier<Optional<HistoryEntry>> next) {
     int ended = 0;
+    long room = clusterVersion.getAsInt() < SoftwareRelease.SHORT_COMMANDS_VERSION ? Long.MAX_VALUE : RECORD_BYTES_PER_COMMAND;
     for (var entry = next.get();
-        entry.isPresent() && ended < HistoryCatalogCommand.MOST_VERSIONS;
+        entry.isPresent() && ended < HistoryCatalogCommand.MOST_VERSIONS && room > 0;
         entry = next.get()) {
+      room -= entry.get().ending().flatMap(HistoryEntry.Ending::charge).map(HistoryEntry.Charge::recordBytes).orElse(0L);
       ended += endThrough(entry.get().tableId(), entry.get().serial());
     }
     return ended;
@@ -215,7 +221,7 @@ public final class HistoryRetention {
     for (HistoryEntry entry : ending) {
       tables.keptVersions().release(entry.serial());
       index.remove(entry);
-      if (remembersNames.getAsBoolean()) {
+      if (clusterVersion.getAsInt() >= SoftwareRelease.OWNED_HISTORY_VERSION) {
         index.noteIfForgotten(entry, entry.ending().orElseThrow().latest());
       }
     }

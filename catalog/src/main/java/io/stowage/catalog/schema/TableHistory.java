@@ -96,7 +96,7 @@ public final class TableHistory {
     this.definitions = definitions;
     this.access = access;
     index = new HistoryIndex(tables.historyPages());
-    retention = new HistoryRetention(index, tables, this::followsOwners);
+    retention = new HistoryRetention(index, tables, clusterVersion);
     pending = new PendingHistoryChanges(tables);
   }
 
@@ -245,7 +245,7 @@ public final class TableHistory {
   public static HistoryImage backupOf(HistoryImage history, Collection<String> keys) {
     var pages = new PagedSortedMap();
     copyRowChanges(history, keys, new HistoryIndex(pages));
-    return new HistoryImage(pages.copy(), HistoryImage.EMPTY.holdings());
+    return new HistoryImage(pages.copy(), List.of(), HistoryImage.EMPTY.holdings());
   }
 
   /** Takes that over from a backup, before {@link #begin}. */

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.table.KeptFileGroup;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.CodedInputStream;
@@ -123,6 +124,9 @@ final class CatalogImageFormat {
               .setHistoryPage(UnsafeByteOperations.unsafeWrap(pages.next()))
               .build());
     }
+    for (KeptFileGroup kept : history.unpacked()) {
+      out.writeMessageNoTag(ImagePart.newBuilder().setUnpackedKeptFiles(kept.toImage()).build());
+    }
     if (history.pages().bytes() > 0) {
       out.writeMessageNoTag(
           ImagePart.newBuilder().setHoldings(HOLDINGS.toMessage(history.holdings())).build());
@@ -152,6 +156,7 @@ final class CatalogImageFormat {
     var tables = new TableVersionSetFormat.Decoder();
     var pages = new PagedSortedMap.Loader();
     var nights = new PagedSortedMap.Loader();
+ List<KeptFileGroup> unpacked = new ArrayList<>();
     HistoryImage.WorkerHoldings holdings = HistoryImage.EMPTY.holdings();
     long lastId = 0;
     Map<String, Long> ids = new TreeMap<>();
@@ -181,6 +186,7 @@ final class CatalogImageFormat {
         case HISTORY_PAGE -> pages.add(part.getHistoryPage().toByteArray());
         case NIGHT_PAGE -> nights.add(part.getNightPage().toByteArray());
         case HOLDINGS -> holdings = HOLDINGS.fromMessage(part.getHoldings());
+        case UNPACKED_KEPT_FILES -> unpacked.add(KeptFileGroup.fromImage(part.getUnpackedKeptFiles()));
         case DIRECTORY -> {
           lastId = part.getDirectory().getLastId();
           ids.putAll(part.getDirectory().getIdsMap());
@@ -199,7 +205,7 @@ final class CatalogImageFormat {
         staged,
         history.image(),
         versionSets,
-        new HistoryImage(pages.build(), holdings),
+        new HistoryImage(pages.build(), unpacked, holdings),
         schemas);
   }
 

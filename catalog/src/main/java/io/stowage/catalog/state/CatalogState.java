@@ -295,6 +295,7 @@ public final class CatalogState {
       accessControl.closeToPublic();
     }
     jobs.recordHeldFailures(now);
+ tables.packKeptFiles(capacity);
     return (R) reply;
   }
 

@@ -94,6 +94,9 @@ public final class AttemptFileGroup {
   final List<Value> subpartitions;
   private final FileHolderLists holders;
 
+  /** The size of all its files, once that is known. */
+  private volatile long bytes = -1;
+
   AttemptFileGroup(
       long attempt,
       Optional<Scheme> edges,
@@ -200,7 +203,8 @@ public final class AttemptFileGroup {
         : Optional.of(subpartitions.get((int) get(index, Attribute.SUBPARTITION)));
   }
 
-  private int firstPartition(int index) {
+  /** Files of groups with equal edges that agree in this are in the same slice. */
+ int firstPartition(int index) {
     return (int) get(index, Attribute.FIRST_PARTITION);
   }
 
@@ -307,6 +311,22 @@ public final class AttemptFileGroup {
       }
     }
     return passing;
+  }
+
+  /** The size of the files at these positions. */
+  long bytes(BitSet positions) {
+    boolean all = positions.nextClearBit(0) >= size();
+    if (all && bytes >= 0) {
+      return bytes;
+    }
+    long sum = 0;
+    for (int i = positions.nextSetBit(0); i >= 0; i = positions.nextSetBit(i + 1)) {
+      sum += get(i, Attribute.SIZE);
+    }
+    if (all) {
+      bytes = sum;
+    }
+    return sum;
   }
 
   /** The rows that a file was written with. */

@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
@@ -31,7 +32,7 @@ import java.util.stream.Stream;
  *     positions whose count has bit n
  * @param dataFiles for the position of each kept deletion vector, the file that it belongs to
  */
-record KeptFileGroup(
+public record KeptFileGroup(
     AttemptFileGroup files, List<BitSet> references, SortedMap<Integer, FileId> dataFiles) {
   static KeptFileGroup noneOf(AttemptFileGroup files) {
     return new KeptFileGroup(files, List.of(), Collections.emptySortedMap());
@@ -97,6 +98,20 @@ record KeptFileGroup(
     return all;
   }
 
+  /** As a snapshot has it if it is not packed. */
+  public ImageProto.UnpackedKeptFiles toImage() {
+    return ImageProto.UnpackedKeptFiles.newBuilder()
+        .setAttempt(files.attempt)
+        .setGroup(toMessage())
+        .setAttributes(UnsafeByteOperations.unsafeWrap(files.attributes.toBytes()))
+        .build();
+  }
+
+  public static KeptFileGroup fromImage(ImageProto.UnpackedKeptFiles message) {
+    return fromMessage(
+        message.getAttempt(), message.getGroup(), PackedColumns.paged(message.getAttributes()));
+  }
+
   /** All but the attributes, which never change. */
   ImageProto.KeptFileGroup toMessage() {
     var message = ImageProto.KeptFileGroup.newBuilder().setSize(files.size());
@@ -121,7 +136,7 @@ record KeptFileGroup(
   }
 
   static KeptFileGroup fromMessage(
-      long attempt, ImageProto.KeptFileGroup message, ByteString attributes) {
+      long attempt, ImageProto.KeptFileGroup message, PackedColumns attributes) {
     List<BitSet> references =
         message.getReferencesList().stream()
             .map(bits -> BitSet.valueOf(bits.toByteArray()))
@@ -146,7 +161,7 @@ record KeptFileGroup(
                 ? Optional.of(
                     MetadataInterner.scheme(LayoutMessageCodec.decode(message.getEdges())))
                 : Optional.empty(),
-            PackedColumns.fromBytes(attributes),
+            attributes,
             message.getSubpartitionsList().stream().map(ValueMessageCodec::decode).toList(),
             FileHolderLists.of(holders)),
         references,

@@ -1,5 +1,11 @@
 package io.stowage.catalog.table;
 
+import java.util.Comparator;
+import com.google.common.collect.Iterators;
+import java.util.NavigableMap;
+import io.stowage.catalog.paging.PackedColumns;
+import java.util.function.Predicate;
+import com.google.common.collect.Streams;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
@@ -21,7 +27,9 @@ import java.util.stream.Stream;
 
 /**
  * The files that have left their tables, but belong to versions that are still kept. They are
- * stored by attempt, compressed and outside the heap, and each counts the versions that hold it.
+ * stored by attempt, and each counts the versions that hold it. An attempt's files arrive {@linkplain
+ * UnpackedKeptFiles unpacked}, and later steps compress them and move them out of the heap, as far as
+ * that is worth it.
  *
  * <p>The {@link LiveFileIndex} treats this store as one more table that has files.
  */
@@ -43,7 +51,20 @@ final class KeptFileStore {
   private static final int FILES_PER_OBJECT = MetadataSize.OBJECT / MetadataSize.FILE;
   private static final int MOST_UNSURVEYED = 20_000;
 
+  private static final int FILES_PACKED_PER_STEP = 4096;
+
+  /** Packing an attempt takes at least as long as packing so many files. */
+  private static final int FILES_PER_ATTEMPT = 64;
+
+  /** So few are unpacked at once, and would take far more of the heap than their records. */
+  private static final int FEW_FILES = 4;
+
   private final PagedSortedMap pages;
+  private final UnpackedKeptFiles unpacked = new UnpackedKeptFiles();
+
+  /** What is read of {@link #unpacked}. No attempt is both here and in the pages. */
+  private final NavigableMap<Long, KeptFileGroup> inHeap;
+
   private final Cache<Long, KeptFileGroup> decoded =
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
@@ -54,51 +75,98 @@ final class KeptFileStore {
   /** The attempts that repair should look at again. It is no part of the replicated state. */
   private Optional<Set<Long>> unsurveyed = Optional.empty();
 
-  KeptFileStore(PagedSortedMap pages) {
+  KeptFileStore(PagedSortedMap pages, List<KeptFileGroup> notPacked) {
     this.pages = pages;
+    notPacked.forEach(unpacked::put);
+    inHeap = unpacked.groups();
   }
 
-  /** The store as it is now, for use without the catalog's lock. */
+  private KeptFileStore(KeptFileStore original) {
+    pages = original.pages.copy();
+    inHeap = original.unpacked.snapshot();
+  }
+
+  /** The store as it is now, for reading without the catalog's lock. */
   KeptFileStore snapshot() {
-    return new KeptFileStore(pages.copy());
+    return new KeptFileStore(this);
+  }
+
+  /** What a snapshot of the catalog needs beside the pages. */
+  List<KeptFileGroup> notPacked() {
+    return List.copyOf(inHeap.values());
   }
 
   boolean has(long attempt) {
-    return pages.get(HOLDERS.and(attempt)).isPresent();
+    return inHeap.containsKey(attempt) || pages.get(HOLDERS.and(attempt)).isPresent();
   }
 
   Optional<KeptFileGroup> get(long attempt) {
-    return Optional.ofNullable(decoded.getIfPresent(attempt))
+    return Optional.ofNullable(inHeap.get(attempt))
+        .or(() -> Optional.ofNullable(decoded.getIfPresent(attempt)))
         .or(() -> has(attempt) ? Optional.of(decode(attempt)) : Optional.empty());
   }
 
   /** The attempts from one to another, in order. */
   Stream<Long> attempts(long first, long last) {
-    return index(first, last).map(entry -> entry.key().lastNumber());
+    return withUnpacked(index(first, last), first, last, _ -> true);
   }
 
   /** The attempts from this one on that are known to have a file with too few holders, in order. */
   Stream<Long> attemptsLackingCopies(long first) {
-    return pages
-        .between(LACKING_COPIES.and(first), LACKING_COPIES.end())
-        .map(entry -> entry.key().lastNumber());
+    return withUnpacked(
+        pages.between(LACKING_COPIES.and(first), LACKING_COPIES.end()),
+        first,
+        Long.MAX_VALUE,
+        holders -> holders.fewestHolders() < Copyset.COPIES);
   }
 
   /** The attempts from one to another in which one of these workers may hold a file. */
   Stream<Long> attemptsOf(Collection<WorkerId> workers, long first, long last) {
     BitSet wanted = new BitSet();
     workers.forEach(worker -> wanted.set(hashOf(worker)));
-    return index(first, last)
-        .filter(
-            entry ->
-                entry.value().isEmpty()
-                    || entry
-                        .value()
-                        .asReadOnlyByteBuffer()
-                        .asCharBuffer()
-                        .chars()
-                        .anyMatch(wanted::get))
-        .map(entry -> entry.key().lastNumber());
+    BitSet numbers = WorkerNumbers.of(workers);
+    return withUnpacked(
+        index(first, last)
+            .filter(
+                entry ->
+                    entry.value().isEmpty()
+                        || entry.value().asReadOnlyByteBuffer().asCharBuffer().chars().anyMatch(wanted::get)),
+        first,
+        last,
+        holders -> holders.hasAnyOf(numbers));
+  }
+
+  private Stream<Long> withUnpacked(
+      Stream<PagedSortedMap.Entry> packed, long first, long last, Predicate<FileHolderLists> test) {
+    Stream<Long> others =
+        inHeap.subMap(first, true, last, true).values().stream()
+            .filter(kept -> test.test(kept.files().holderLists()))
+            .map(kept -> kept.files().attempt);
+    return Streams.stream(
+        Iterators.mergeSorted(
+            List.of(packed.map(entry -> entry.key().lastNumber()).iterator(), others.iterator()),
+            Comparator.naturalOrder()));
+  }
+
+  /**
+   * Packs a few attempts, the smallest first: those that are small, and others while the unpacked
+   * ones take more than so much of the heap.
+   */
+  void packSome(long mostHeapBytes) {
+    for (int room = FILES_PACKED_PER_STEP; room > 0; ) {
+      Optional<KeptFileGroup> next =
+          unpacked
+              .smallest()
+              .filter(kept -> kept.files().size() <= FEW_FILES || unpacked.heapBytes() > mostHeapBytes);
+      if (next.isEmpty()) {
+        return;
+      }
+      AttemptFileGroup files = next.get().files();
+      unpacked.remove(files.attempt);
+      pages.put(ATTRIBUTES.and(files.attempt), files.attributes.toBytes());
+      pack(next.get());
+      room -= Math.max(FILES_PER_ATTEMPT, files.size());
+    }
   }
 
   /** The attempts that wrote kept deletion vectors for this one's files. */
@@ -108,6 +176,9 @@ final class KeptFileStore {
 
   /** See {@link KeptFileGroup#holding}. */
   void hold(AttemptFileGroup live, BitSet positions, Map<FileId, FileId> dataFileOf) {
+    if (positions.isEmpty()) {
+      return;
+    }
     KeptFileGroup old = get(live.attempt).orElseGet(() -> KeptFileGroup.noneOf(live));
     replace(old, old.holding(positions, live, dataFileOf));
   }
@@ -150,9 +221,10 @@ final class KeptFileStore {
     old.dataAttempts().forEach(data -> pages.remove(VECTOR_ATTEMPTS.and(data).and(attempt)));
     next.dataAttempts().forEach(data -> pages.add(VECTOR_ATTEMPTS.and(data).and(attempt)));
     if (old.references().isEmpty()) {
-      pages.put(ATTRIBUTES.and(attempt), next.files().attributes.toBytes());
-    }
-    if (next.references().isEmpty()) {
+      unpacked.put(next);
+    } else if (next.references().isEmpty() && inHeap.containsKey(attempt)) {
+      unpacked.remove(attempt);
+    } else if (next.references().isEmpty()) {
       pages.remove(GROUPS.and(attempt));
       pages.remove(ATTRIBUTES.and(attempt));
       pages.remove(HOLDERS.and(attempt));
@@ -165,6 +237,14 @@ final class KeptFileStore {
   }
 
   private void store(KeptFileGroup kept) {
+    if (inHeap.containsKey(kept.files().attempt)) {
+      unpacked.put(kept);
+    } else {
+      pack(kept);
+    }
+  }
+
+  private void pack(KeptFileGroup kept) {
     long attempt = kept.files().attempt;
     ImageProto.KeptFileGroup message = kept.toMessage();
     List<String> indexed =
@@ -190,7 +270,7 @@ final class KeptFileStore {
             CompressedMessages.unpack(
                 pages.get(GROUPS.and(attempt)).orElseThrow(),
                 ImageProto.KeptFileGroup.getDefaultInstance()),
-            pages.get(ATTRIBUTES.and(attempt)).orElseThrow());
+            PackedColumns.fromBytes(pages.get(ATTRIBUTES.and(attempt)).orElseThrow()));
     decoded.put(attempt, kept);
     return kept;
   }

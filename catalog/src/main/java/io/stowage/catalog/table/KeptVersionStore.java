@@ -165,13 +165,16 @@ public final class KeptVersionStore {
     if (added.isEmpty()) {
       return 0;
     }
-    Map<FileId, FileId> dataFiles = new HashMap<>();
-    version.deletionVectors().byDataFile().forEach((file, vector) -> dataFiles.put(vector, file));
+    Map<Long, Map<FileId, FileId>> dataFiles = new HashMap<>();
+    version
+        .deletionVectors()
+        .byDataFile()
+        .forEach((file, vector) -> dataFiles.computeIfAbsent(vector.attempt(), _ -> new HashMap<>()).put(vector, file));
     added
         .positions()
         .forEach(
             (attempt, positions) ->
-                liveFiles.kept().hold(liveGroup(attempt), positions, dataFiles));
+                liveFiles.kept().hold(liveGroup(attempt), positions, dataFiles.getOrDefault(attempt, Map.of())));
     pages.put(
         HELD_FILES.and(serial),
         CompressedMessages.pack(

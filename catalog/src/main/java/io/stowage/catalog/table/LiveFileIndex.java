@@ -37,7 +37,7 @@ final class LiveFileIndex {
   private WorkerHoldingCounter holdings = new WorkerHoldingCounter();
   private final Set<Long> cloned = new HashSet<>();
   private final Function<String, TableVersionSet> versionsOf;
-  private KeptFileStore kept = new KeptFileStore(new PagedSortedMap());
+  private KeptFileStore kept = new KeptFileStore(new PagedSortedMap(), List.of());
 
   LiveFileIndex(Function<String, TableVersionSet> versionsOf) {
     this.versionsOf = versionsOf;
@@ -45,7 +45,7 @@ final class LiveFileIndex {
 
   /** Adds the kept files of a snapshot, which says what workers hold so that none need be read. */
   void load(PagedSortedMap pages, HistoryImage image) {
-    kept = new KeptFileStore(pages);
+    kept = new KeptFileStore(pages, image.unpacked());
     holdings.load(image.holdings());
     if (!image.holdings().digests().keySet().equals(image.holdings().files().keySet())) {
       // An earlier release stored no digests.

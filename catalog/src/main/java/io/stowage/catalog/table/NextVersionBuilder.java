@@ -100,7 +100,11 @@ public final class NextVersionBuilder {
     }
     return TableChangeApplier.next(
             nameOf.apply(key),
-            Suppliers.memoize(() -> tables.manifest(key).orElseThrow()),
+            Suppliers.memoize(
+                () ->
+                    change instanceof TableChange.Truncate
+                        ? TableExcerpt.forChange(base, base.current().orElseThrow(), change).manifest()
+                        : tables.manifest(key).orElseThrow()),
             () -> tables.pinnedManifest(key, attempt),
             change,
             number)

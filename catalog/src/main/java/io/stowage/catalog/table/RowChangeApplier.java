@@ -20,7 +20,9 @@ final class RowChangeApplier {
   private RowChangeApplier() {}
 
   static TableManifest changed(TableManifest current, TableChange.ChangeRows change, long version) {
-    TableManifest kept = withFiles(current, keptFiles(current, change), version);
+    List<DataFile> files = keptFiles(current, change);
+    long deleted = SecondLayoutChanges.rows(current.files()) - SecondLayoutChanges.rows(files);
+    TableManifest kept = withFiles(current, files, current.table().statistics().rows() - deleted, version);
     TableManifest next =
         change.added().files().isEmpty()
             ? kept
@@ -35,7 +37,7 @@ final class RowChangeApplier {
   static TableManifest truncated(TableManifest current, long version) {
     return SecondLayoutChanges.afterRowChange(
         current,
-        withFiles(current, List.of(), version),
+        withFiles(current, List.of(), 0, version),
         SecondLayoutChanges.ids(current.files()),
         version);
   }
@@ -58,10 +60,7 @@ final class RowChangeApplier {
 
   /** The table with only some of its rows. */
   private static TableManifest withFiles(
-      TableManifest current, List<DataFile> files, long version) {
-    Table table = current.table();
-    long deleted = SecondLayoutChanges.rows(current.files()) - SecondLayoutChanges.rows(files);
-    long rows = table.statistics().rows() - deleted;
+      TableManifest current, List<DataFile> files, long rows, long version) { Table table = current.table();
     List<FieldStatistics> statistics =
         table.statistics().fields().stream()
             .map(field -> field.afterDeleting(rows, table.statistics().rows()))

@@ -76,8 +76,8 @@ record StoredFileSet(SortedMap<Long, BitSet> positions) {
   }
 
   long bytes(LongFunction<AttemptFileGroup> groups) {
-    return map(groups, (group, index) -> group.get(index, AttemptFileGroup.Attribute.SIZE))
-        .mapToLong(Long::longValue)
+    return positions.entrySet().stream()
+        .mapToLong(ofAttempt -> groups.apply(ofAttempt.getKey()).bytes(ofAttempt.getValue()))
         .sum();
   }
 

@@ -67,11 +67,24 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
           case TableChange.ChangeRows rows -> rows.touched().stream();
           case TableChange.Compact compact -> compact.replaced().stream();
           case TableChange.ExtendLayout extend -> remainder(versionSet, version, extend.name());
+          case TableChange.Truncate _ -> decidingOnLayouts(versionSet, version);
           default -> Stream.empty();
         };
     // An append asks whether the table has any file.
     Stream<FileId> oldest = version.files().map(versionSet::group, AttemptFileGroup::id).limit(1);
     return of(versionSet, version, Stream.concat(oldest, concerned));
+  }
+
+  /** A layout that covers any file is emptied with its table, and any other keeps what it has. */
+  private static Stream<FileId> decidingOnLayouts(TableVersionSet versionSet, TableVersion version) {
+    return version.layouts().values().stream()
+        .flatMap(
+            layout -> {
+              StoredFileSet covered = version.files().minus(layout.remainder());
+              return covered.isEmpty()
+                  ? layout.files().map(versionSet::group, AttemptFileGroup::id)
+                  : covered.map(versionSet::group, AttemptFileGroup::id).limit(1);
+            });
   }
 
   static Stream<FileId> remainder(TableVersionSet versionSet, TableVersion version, String layout) {
@@ -89,7 +102,7 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
     TableVersion before = TableVersion.of(manifest, version.number(), groups);
     StoredFileSet files = version.files().replacing(before.files(), changed.files());
     var counter =
-        new RowCounter(
+        new SliceRowCounter(
             groups,
             version
                 .deletionVectors()
@@ -136,36 +149,5 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
       case TableChange.ExtendLayout extend -> Optional.of(new TablePart.InLayout(extend.name()));
       default -> Optional.empty();
     };
-  }
-
-  /** Counts rows from the groups' arrays, without an object for each file. */
-  private record RowCounter(
-      LongFunction<AttemptFileGroup> groups,
-      DeletionVectorIndex vectors,
-      Optional<Scheme> formerCuts) {
-    TableStatistics count(StoredFileSet files, Layout layout, TableStatistics ofFields) {
-      Map<Integer, long[]> sliceRows = new HashMap<>();
-      int count = 0;
-      for (var ofAttempt : files.positions().entrySet()) {
-        AttemptFileGroup group = groups.apply(ofAttempt.getKey());
-        BitSet indexes = ofAttempt.getValue();
-        for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1), count++) {
-          sliceRows.computeIfAbsent(group.slice(i, layout, formerCuts), _ -> new long[1])[0] +=
-              group.rows(i) - deletedRows(group, i);
-        }
-      }
-      var rows = sliceRows.values().stream().mapToLong(sum -> sum[0]).summaryStatistics();
-      return new TableStatistics(
-          rows.getSum(), Math.max(0, rows.getMax()), count, ofFields.fields());
-    }
-
-    private long deletedRows(AttemptFileGroup group, int index) {
-      FileId vector = vectors.isEmpty() ? null : vectors.byDataFile().get(group.id(index));
-      if (vector == null) {
-        return 0;
-      }
-      AttemptFileGroup ofVector = groups.apply(vector.attempt());
-      return ofVector.rows(ofVector.indexOf(vector));
-    }
   }
 }

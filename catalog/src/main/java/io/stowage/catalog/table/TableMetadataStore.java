@@ -52,6 +52,7 @@ public final class TableMetadataStore {
   private static final int PAGING_VERSION = 6;
 
   private static final int MOST_HINTED_WORKERS = 100;
+ private static final int UNPACKED_SHARE_OF_CAPACITY = 8;
 
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
   private final NavigableMap<String, TableVersionSet> privateVersionSets = new TreeMap<>();
@@ -98,7 +99,23 @@ public final class TableMetadataStore {
   }
 
   public HistoryImage historyImage() {
-    return new HistoryImage(historyPages.copy(), liveFiles.holdings().image());
+    return new HistoryImage(historyPages.copy(), liveFiles.kept().notPacked(), liveFiles.holdings().image());
+  }
+
+  /**
+   * Follows each command, and moves a few of the kept files out of the heap.
+   *
+   * @param capacity as in {@code CatalogMemoryLimit}, or 0 for no limit
+   */
+  public void packKeptFiles(long capacity) {
+    KeptFileStore kept = liveFiles.kept();
+    if (clusterVersion.getAsInt() < SoftwareRelease.SHORT_COMMANDS_VERSION) {
+      // An eviction of an old log goes by the index of the pages, which is not exact.
+      while (!kept.notPacked().isEmpty()) {
+        kept.packSome(0);
+      }
+    }
+    kept.packSome(capacity == 0 ? Long.MAX_VALUE : capacity / UNPACKED_SHARE_OF_CAPACITY);
   }
 
   public NextVersionBuilder nextVersions() {

@@ -1,5 +1,10 @@
 package io.stowage.catalog.state;
 
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.stowage.model.layout.RoutingInterval;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -96,8 +101,33 @@ class KeptVersionsTest {
     assertThat(deadAmong(first)).containsExactly(first);
   }
 
-  @Test
-  void anOldDeletionVectorFollowsItsFileToANewWorker() {
+  /** With little memory the files are packed at once, and otherwise they never are. */
+  @ParameterizedTest
+  @ValueSource(longs = {1L << 30, 400_000})
+  void aLargeTableIsKeptRepairedAndFreedWhetherOrNotItIsPacked(long capacity) {
+    catalog.capacity = capacity;
+    List<FileId> files = new ArrayList<>();
+    for (int version = 0; version < 24; version++) {
+      CatalogTestDriver.RunningJob job = s.start("wide");
+      List<DataFile> written =
+          IntStream.range(0, 50)
+              .mapToObj(i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1)))
+              .toList();
+      s.commit(job, new TableChange.Replace(CatalogTestDriver.unpartitioned(written.toArray(DataFile[]::new))));
+      files.add(written.getLast().id());
+    }
+    assertThat(catalog.state.image().tableHistory.unpacked().size() == 23).isEqualTo(capacity == 1L << 30);
+    FileId[] all = files.toArray(FileId[]::new);
+
+    assertThat(deadAmong(all)).isEmpty();
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(2000)).repairs())
+        .anyMatch(repair -> repair.file().id().equals(files.getFirst()));
+    s.run(new SchemaCommand.PurgeTables(List.of("wide"), false, false));
+    assertThat(deadAmong(all)).isEqualTo(files);
+    assertThat(catalog.state.image().tableHistory.unpacked()).isEmpty();
+  }
+
+  @Test void anOldDeletionVectorFollowsItsFileToANewWorker() {
     FileId oldVector = s.deleteRow("t", w(0), w(1), w(2));
     FileId vector = s.deleteRow("t", w(0), w(1), w(2));
     var search = new CatalogQuery.FindRepairs(100);

@@ -75,6 +75,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a change of layout keeps the number of a table's copies. */
   public static final int REWRITES_KEEP_COPIES_VERSION = 7;
 
+  /** The cluster version from which the history takes and frees large tables in several steps. */
+  public static final int SHORT_COMMANDS_VERSION = 8;
+
   /** The cluster version from which the fields that a table shares with a copy count once. */
   public static final int SHARED_FIELDS_VERSION = 7;
 

@@ -9,6 +9,8 @@ import java.util.concurrent.Future;
 import java.util.List;
 import com.google.common.collect.Lists;
 import java.util.stream.LongStream;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Collections2;
 import com.google.common.collect.Multiset;
 import java.util.Optional;
 import io.stowage.optimizer.PlannerMode;

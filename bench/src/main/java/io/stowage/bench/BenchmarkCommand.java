@@ -1,5 +1,6 @@
 package io.stowage.bench;
 
+import io.stowage.bench.controlplane.CatalogNightsCommand;
 import io.stowage.bench.arrivals.JobArrivalsBenchmarkCommand;
 import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
@@ -50,6 +51,7 @@ import picocli.CommandLine.ScopeType;
       FaultTestCommand.class,
       HostileStatementFuzzer.class,
       ControlPlaneThroughputCommand.class,
+      CatalogNightsCommand.class,
       DurabilityCommand.class,
       JobLatencyCommand.class,
       LoadScalingCommand.class,

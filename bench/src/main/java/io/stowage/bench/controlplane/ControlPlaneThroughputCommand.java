@@ -40,14 +40,14 @@ import picocli.CommandLine.Spec;
 public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   private static final int ROWS_PER_PARTITION = 100;
   private static final int FILES_PER_STORED_TABLE = 1024;
-  private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
+  private static final long BYTES_PER_STORED_FILE = 2 << 20;
+ private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
   private static final String ROW = "%12s %8s %8s %8s %18s %14s %15s%n";
 
   @Spec CommandSpec command;
   @Mixin TemporaryClusterOptions premises;
 
-  @Option(names = "--workers", paramLabel = "N", description = "Stand-ins, four on each machine.")
-  int workers = 600;
+  @Mixin StandInOptions standIns;
 
   @Option(
       names = "--coordinators",
@@ -79,8 +79,7 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     PrintWriter out = command.commandLine().getOut();
     out.printf(
-        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n",
-        workers);
+        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n", standIns.workers);
     out.printf(
         ROW,
         "coordinators",
@@ -95,12 +94,12 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
       cluster.start(options(coordinators.getFirst()));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
       try (StubWorkerPool stubWorkers =
-              new StubWorkerPool(secrets, addresses(cluster, "coordinator"));
+              new StubWorkerPool(secrets, cluster.addressesOf( "coordinator"));
           RpcTransport transport = new RpcTransport(secrets)) {
-        stubWorkers.start(workers, scratch.folder());
+        stubWorkers.start(standIns.paces(), scratch.folder());
         createTables(cluster);
-        Catalog catalog = new RemoteCatalog(transport, addresses(cluster, "catalog"));
-        new StoredTableLoader(catalog, stubWorkers).load(tables, FILES_PER_STORED_TABLE);
+        Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf( "catalog"));
+        new StoredTableLoader(catalog, stubWorkers).load(tables, _ -> FILES_PER_STORED_TABLE, BYTES_PER_STORED_FILE);
         for (int count : coordinators) {
           cluster.grow(options(count));
           measure(cluster, out);
@@ -115,8 +114,8 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
 
   private void createTables(LocalClusterController cluster) throws IOException, SQLException {
     try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
-      system.run(table("parcels", BY_ID, workers * ROWS_PER_PARTITION));
-      system.run(table("scans", BY_ID, workers * ROWS_PER_PARTITION));
+      system.run(table("parcels", BY_ID, standIns.workers * ROWS_PER_PARTITION));
+      system.run(table("scans", BY_ID, standIns.workers * ROWS_PER_PARTITION));
       system.run(table("regions", "REPLICATED", 2));
       system.run(table("depots", "UNPARTITIONED PARTITIONS 1", 2));
     }
@@ -201,13 +200,5 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
         Integer.toString(catalogs),
         "--coordinators",
         Integer.toString(coordinators));
-  }
-
-  private static List<NodeAddress> addresses(LocalClusterController cluster, String role)
-      throws IOException {
-    return cluster.nodes().stream()
-        .filter(node -> node.role().equals(role))
-        .map(node -> NodeAddress.parse(node.address()))
-        .toList();
   }
 }

@@ -1,5 +1,11 @@
 package io.stowage.bench.controlplane;
 
+import java.util.ArrayList;
+import io.stowage.catalog.request.CatalogQuery;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
+import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.type.Value;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -52,28 +58,108 @@ final class StoredTableLoader {
     topology = catalog.topology();
   }
 
-  /** Each table has one file in each of {@code width} slices, a power of two. */
-  void load(int tables, int width) {
+  /**
+   * Makes the tables {@code stored_0} and so on, with one file in each slice.
+   *
+   * @param widths gives a power of two for each group of tables, by its number
+   */
+  void load(int tables, IntUnaryOperator widths, long fileBytes) {
     for (int first = 0; first < tables; first += TABLES_PER_GROUP) {
+      int width = widths.applyAsInt(first / TABLES_PER_GROUP);
       Scheme slices =
           Scheme.hash(List.of(DataType.BIGINT), width)
               .in(GroupCopysetChooser.create(topology, first + 1L, width));
+      Layout layout = layoutOf(slices, Optional.empty());
       int end = Math.min(tables, first + TABLES_PER_GROUP);
       try (ExecutorService threads = Executors.newFixedThreadPool(TABLES_AT_ONCE)) {
         IntStream.range(first, end)
             .mapToObj(
                 table ->
-                    CompletableFuture.runAsync(() -> write("stored_" + table, slices), threads))
+                    CompletableFuture.runAsync(
+                        () ->
+                            write(
+                                "stored_" + table,
+                                0,
+                                attempt -> create(layout, files(attempt, slices, fileBytes, Optional.empty()))),
+                        threads))
             .toList()
             .forEach(CompletableFuture::join);
       }
     }
   }
 
-  private void write(String table, Scheme slices) {
+  /** Makes a table on all workers, with the subpartitions {@code a = 0} and so on, a day at a time. */
+  void loadDays(String table, int days, long fileBytes) {
+    Scheme slices = Scheme.hash(List.of(DataType.BIGINT), topology.placement().slices());
+    var byDay = new Subpartitioning(List.of(1), Subpartitioning.placeholder(1, DataType.BIGINT), "$1", false);
+    Layout layout = layoutOf(slices, Optional.of(byDay));
+    write(table, 0, _ -> create(layout, List.of()));
+    long layoutVersion =
+        catalog.call(new CatalogQuery.ReadManifest(table)).orElseThrow().table().layoutVersion();
+    for (int day = 0; day < days; day++) {
+      Optional<Value> value = Optional.of(new Value.Whole(day));
+      write(
+          table,
+          day + 1,
+          attempt -> {
+            List<DataFile> files = files(attempt, slices, fileBytes, value);
+            return new TableChange.Append(layoutVersion, layout, List.of(), statisticsOf(files), files);
+          });
+    }
+  }
+
+  private static Layout layoutOf(Scheme slices, Optional<Subpartitioning> by) {
+    return new Layout(new TablePartitioning.Partitioned(slices, List.of(0), slices), List.of(), by);
+  }
+
+  private static TableChange create(Layout layout, List<DataFile> files) {
+    return new TableChange.Create(
+        new TableChange.TableContents(FIELDS, layout, List.of(), statisticsOf(files), files));
+  }
+
+  /** Every field has other values in each row, except that a subpartition's has one. */
+  private static List<FieldStatistics> statisticsOf(List<DataFile> files) {
+    if (files.isEmpty()) {
+      return Collections.nCopies(FIELDS.size(), FieldStatistics.EMPTY);
+    }
+    long rows = files.stream().mapToLong(DataFile::rows).sum();
+    List<FieldStatistics> fields =
+        new ArrayList<>(
+            Collections.nCopies(
+                FIELDS.size(),
+                new FieldStatistics(0, rows * Long.BYTES, rows, new Value.Whole(0), new Value.Whole(rows), List.of())));
+    files
+        .getFirst()
+        .subpartition()
+        .ifPresent(day -> fields.set(1, new FieldStatistics(0, rows * Long.BYTES, 1, day, day, List.of())));
+    return fields;
+  }
+
+  private List<DataFile> files(long attempt, Scheme slices, long bytes, Optional<Value> subpartition) {
+    var random = new SplittableRandom(attempt);
+    List<DataFile> files =
+        IntStream.range(0, slices.partitions())
+            .mapToObj(
+                slice -> {
+                  long size = random.nextLong(bytes * 9 / 10, bytes * 11 / 10);
+                  return new DataFile(
+                          new FileId(attempt, slice, 0),
+                          slices.interval(slice),
+                          0,
+                          size / Long.BYTES / FIELDS.size(),
+                          size,
+                          random.nextInt(),
+                          topology.placement().homeOfSlice(slices, slice).members())
+                      .inSubpartition(subpartition);
+                })
+            .toList();
+    workers.assumeStored(files);
+    return files;
+  }
+
+  private void write(String table, int number, LongFunction<TableChange> changeOfAttempt) {
     var submission =
-        new JobSubmission(
-            table,
+        new JobSubmission(table + "-" + number,
             topology.liveCoordinators().getFirst().id(),
             Optional.empty(),
             SubmissionFingerprint.NONE,
@@ -92,34 +178,12 @@ final class StoredTableLoader {
                     submission, Optional.of(new JobReadWriteSet(List.of(), Optional.of(table)))));
     long attempt = ((BeginReply.Begun) recorded.beginReply().orElseThrow()).attempt();
 
-    var random = new SplittableRandom(attempt);
-    List<DataFile> files =
-        IntStream.range(0, slices.partitions())
-            .mapToObj(
-                slice ->
-                    new DataFile(
-                        new FileId(attempt, slice, 0),
-                        slices.interval(slice),
-                        0,
-                        random.nextInt(100_000, 400_000),
-                        random.nextInt(1 << 20, 4 << 20),
-                        random.nextInt(),
-                        topology.placement().homeOfSlice(slices, slice).members()))
-            .toList();
-    workers.assumeStored(files);
-    var contents =
-        new TableChange.TableContents(
-            FIELDS,
-            new Layout(new TablePartitioning.Partitioned(slices, List.of(0), slices), List.of()),
-            List.of(),
-            Collections.nCopies(FIELDS.size(), FieldStatistics.EMPTY),
-            files);
     CommitReply reply =
         catalog.call(
             new JobCatalogCommand.Commit(
                 recorded.job().id(),
                 attempt,
-                new TableChange.Create(contents),
+                changeOfAttempt.apply(attempt),
                 Map.of(),
                 JobMetrics.NONE));
     if (!(reply instanceof CommitReply.Published)) {

@@ -1,5 +1,8 @@
 package io.stowage.bench.controlplane;
 
+import io.stowage.model.type.DataSize;
+import java.util.stream.IntStream;
+import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.ImmutableBytes;
@@ -39,37 +42,43 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * A stub that answers a coordinator's calls at once, as a worker would, but does no work. It
+ * A stub that answers a coordinator's calls as a worker would, at the pace of its {@link StubTaskQueue}, but does no work. It
  * remembers the ids of the files that it claims to have written, so that garbage collection is
  * exercised too.
  */
 final class StubWorker implements WorkerApi, WorkerFileInventory {
   private static final int REMEMBERED_TASKS = 1024;
-  private static final int LISTED_STORED_FILES = 500;
+  
 
   private final ImmutableBytes sketch;
   private final Map<WorkerId, StubWorker> peers;
-  private final Set<FileId> files = ConcurrentHashMap.newKeySet();
+  private final StubTaskQueue queue;
+ private final StubFileSet files = new StubFileSet();
   private final SequencedMap<WritingTask, List<DataFile>> copied = new LinkedHashMap<>();
-
-  /** The attempts that wrote the stored tables. */
-  private final Set<Long> storedAttempts;
 
   private record WritingTask(long attempt, int task) {}
 
-  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, Set<Long> storedAttempts) {
-    this.storedAttempts = storedAttempts;
+  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, StubTaskQueue queue) {
+ this.queue = queue;
     this.sketch = StubTaskReportBuilder.sketchOf(id);
     this.peers = fellows;
   }
 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
-    return CompletableFuture.completedFuture(tasks.stream().map(task -> run(stage, task)).toList());
+    List<TaskReport> reports =
+        tasks.stream().map(task -> new StubTaskReportBuilder(stage, task).report(sketch)).toList();
+    return queue.run(
+        Lists.transform(reports, StubWorker::rowsOf),
+        () -> IntStream.range(0, tasks.size()).mapToObj(i -> finish(stage, tasks.get(i), reports.get(i))).toList());
   }
 
-  private TaskOutcome run(Stage stage, Task task) {
-    TaskReport report = new StubTaskReportBuilder(stage, task).report(sketch);
+  /** The most that any operator of the task has had. */
+  private static long rowsOf(TaskReport report) {
+    return report.nodes().stream().mapToLong(DataSize::rows).max().orElse(0);
+  }
+
+  private TaskOutcome finish(Stage stage, Task task, TaskReport report) {
     if (!report.files().isEmpty()) {
       remember(
           new WritingTask(stage.attempt(), task.id()),
@@ -197,22 +206,16 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
 
   @Override
   public List<FileId> list() {
-    return List.copyOf(files);
+    return files.list();
   }
 
   @Override
   public boolean has(FileId file) {
-    return files.contains(file) || storedAttempts.contains(file.attempt());
+    return files.contains(file);
   }
 
-  /**
-   * Lists only so many stored files, since all stand-ins share one heap. They fill every page of
-   * the sweep for garbage.
-   */
   void assumeStored(FileId file) {
-    if (files.size() < LISTED_STORED_FILES) {
-      files.add(file);
-    }
+    files.add(file);
   }
 
   @Override

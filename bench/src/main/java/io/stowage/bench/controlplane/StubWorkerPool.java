@@ -35,7 +35,7 @@ final class StubWorkerPool implements AutoCloseable {
   private final RpcTransport transport;
   private final List<NodeAddress> coordinators;
   private final Map<WorkerId, StubWorker> workers = new ConcurrentHashMap<>();
-  private final Set<Long> storedAttempts = ConcurrentHashMap.newKeySet();
+  
   private final PeerAddressCache peers = new PeerAddressCache();
   private final List<WorkerMembershipService> presences = new ArrayList<>();
 
@@ -46,8 +46,8 @@ final class StubWorkerPool implements AutoCloseable {
   }
 
   /** Returns when all have joined. */
-  void start(int count, Path folder) {
-    IntStream.range(0, count).forEach(index -> presences.add(presence(index, folder)));
+  void start(List<StubPace> paces, Path folder) {
+ paces.forEach(pace -> presences.add(presence(presences.size(), pace, folder)));
     CompletableFuture.allOf(
             presences.stream()
                 .map(WorkerMembershipService::admitted)
@@ -58,7 +58,7 @@ final class StubWorkerPool implements AutoCloseable {
 
   /** Has the holders of one attempt's files vouch for them. */
   void assumeStored(List<DataFile> files) {
-    storedAttempts.add(files.getFirst().id().attempt());
+    
     files.forEach(
         file ->
             file.holders()
@@ -75,9 +75,10 @@ final class StubWorkerPool implements AutoCloseable {
     return new WorkerId("stand-in-" + index);
   }
 
-  private WorkerMembershipService presence(int index, Path folder) {
+  private WorkerMembershipService presence(int index, StubPace pace, Path folder) {
     WorkerId id = idOf(index);
-    StubWorker worker = new StubWorker(id, workers, storedAttempts);
+    var queue = new StubTaskQueue(pace, System::nanoTime);
+ StubWorker worker = new StubWorker(id, workers, queue);
     workers.put(id, worker);
     NodeAddress address =
         transport.serve(
@@ -90,9 +91,7 @@ final class StubWorkerPool implements AutoCloseable {
             coordinators,
             List.of(),
             "machine-" + index / WORKERS_PER_MACHINE,
-            "",
-            1,
-            MEMORY,
+            "", pace.cores(), MEMORY,
             folder.resolve(id.name()),
             secrets);
     WorkerMembershipService membershipService =
@@ -101,7 +100,7 @@ final class StubWorkerPool implements AutoCloseable {
             transport,
             JoinedCatalogIdentityFile.in(config.data().getFirst(), secrets.clusterId()),
             worker,
-            () -> WorkerLoad.IDLE,
+            queue::load,
             new PeerAddressCache(),
             Thread.ofVirtual());
     membershipService.start(address);

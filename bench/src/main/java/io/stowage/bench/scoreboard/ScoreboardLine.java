@@ -60,6 +60,10 @@ record ScoreboardLine(
               ScoreboardRows::asReported,
               "late-fault --scale=1 --workers=4 --worker-memory=2g"),
           of(
+              "catalog-nights",
+              ScoreboardRows::asReported,
+              "catalog-nights --workers=600 --tables=20000 --tables-of-days=3 --days=1095 --nights=3 --jobs=9000"),
+          of(
               "uneven-fleet",
               ScoreboardRows::asReported,
               "uneven-fleet --scale=1 --seconds=60 --warmup-seconds=240" + SHARED_CORES),

@@ -1,5 +1,6 @@
 package io.stowage.bench.systems;
 
+import io.stowage.protocol.rpc.NodeAddress;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
@@ -71,6 +72,13 @@ public final class LocalClusterController implements AutoCloseable {
 
   public List<Node> nodes() throws IOException {
     return status().nodes();
+  }
+
+  public List<NodeAddress> addressesOf(String role) throws IOException {
+    return nodes().stream()
+        .filter(node -> node.role().equals(role))
+        .map(node -> NodeAddress.parse(node.address()))
+        .toList();
   }
 
   /** One for each coordinator. */

@@ -1,0 +1,199 @@
+package io.stowage.bench.controlplane;
+
+import java.util.ArrayList;
+import java.util.concurrent.Callable;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import io.stowage.bench.systems.CpuTimeByRoleMeter;
+import java.time.Duration;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import picocli.CommandLine.ExitCode;
+import java.util.concurrent.Future;
+import java.io.IOException;
+import com.google.common.collect.ImmutableMap;
+import java.util.stream.IntStream;
+import java.util.List;
+import io.stowage.bench.systems.LocalClusterController;
+import java.util.Map;
+import picocli.CommandLine.Mixin;
+import io.stowage.bench.runner.NamedFigures;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import picocli.CommandLine.Option;
+import java.util.Optional;
+import java.nio.file.Path;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.protocol.rpc.RpcTransport;
+import java.sql.SQLException;
+import picocli.CommandLine.Spec;
+import java.util.SplittableRandom;
+import com.google.common.base.Stopwatch;
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.TemporaryClusterOptions;
+import io.stowage.bench.reference.TemporaryFolder;
+/** {@code ./stowage bench catalog-nights}: what nights of a large cluster cost its catalog. */
+@Command(
+    name = "catalog-nights",
+    description =
+        "Runs nights that replace their outputs, on a real coordinator and catalog that hold many large tables. The workers are stand-ins, so no answer is checked.",
+    showDefaultValues = true)
+public final class CatalogNightsCommand implements Callable<Integer> {
+  private static final long SLICE_BYTES = 128 << 20;
+  private static final long DAY_FILE_BYTES = 8 << 20;
+
+  /** Of groups of tables, in turn. Their mean is 21. */
+  private static final List<Integer> WIDTHS =
+      List.of(4, 16, 4, 64, 4, 16, 4, 16, 4, 16, 4, 64, 4, 16, 4, 16, 4, 16, 4, 128);
+
+  /** One job in so many reads a day of a table of days. */
+  private static final int JOBS_PER_READ_OF_A_DAY = 20;
+
+  private static final Map<String, String> HUGE_CHANGES =
+      ImmutableMap.of(
+          "drop", "DROP TABLE days_0",
+          "undrop", "UNDROP TABLE days_0",
+          "truncate", "TRUNCATE days_0",
+          "purge", "DROP TABLE days_0 PURGE");
+
+  @Spec CommandSpec command;
+  @Mixin TemporaryClusterOptions premises;
+  @Mixin StandInOptions standIns;
+
+  @Option(names = "--tables", paramLabel = "N", description = "Stored tables, of 2.8 GB on average.")
+  int tables = 20_000;
+
+  @Option(names = "--tables-of-days", paramLabel = "N", description = "Further ones, with a file of 8 MB for each day and worker.")
+  int tablesOfDays = 3;
+
+  @Option(names = "--days", paramLabel = "N", description = "Subpartitions of each of those.")
+  int days = 1095;
+
+  @Option(names = "--nights", paramLabel = "N", description = "Nights to run.")
+  int nights = 3;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "Jobs of each night.")
+  int jobs = 9000;
+
+  @Option(names = "--concurrency", paramLabel = "N", description = "Jobs at a time.")
+  int concurrency = 8;
+
+  @Option(names = "--idle-seconds", paramLabel = "N", description = "The pause after each night.")
+  int idleSeconds = 20;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Chooses the tables that jobs read.")
+  long seed = 1;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Writes the figures there too.")
+  Optional<Path> json = Optional.empty();
+
+  private record Night(double catalogMillisPerJob, double idleCores, long longestWaitMillis) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    NamedFigures figures;
+    try (TemporaryFolder scratch = premises.scratch();
+        LocalClusterController cluster = premises.cluster(scratch)) {
+      cluster.start(
+          List.of(
+              "--workers=0", "--catalogs=1", "--catalog-memory=4g", "--coordinator-memory=4g", "--layout-budget=0"));
+      ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
+      try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
+          var transport = new RpcTransport(secrets);
+          var system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
+        workers.start(standIns.paces(), scratch.folder());
+        // The first write fixes the placement.
+        system.submit("CREATE TABLE first AS SELECT 1 AS id");
+        Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf("catalog"));
+        load(new StoredTableLoader(catalog, workers));
+        figures = measure(cluster, catalog, system);
+        figures.add("restart_s", secondsToRestart(cluster, catalog));
+      }
+    }
+    command.commandLine().getOut().println(figures);
+    if (json.isPresent()) {
+      new ObjectMapper().writeValue(json.get().toFile(), figures);
+    }
+    return ExitCode.OK;
+  }
+
+  private void load(StoredTableLoader loader) {
+    int widest = Integer.highestOneBit(Math.max(1, standIns.workers / 2));
+    loader.load(tables, group -> Math.min(widest, WIDTHS.get(group % WIDTHS.size())), SLICE_BYTES);
+    IntStream.range(0, tablesOfDays)
+        .parallel()
+        .forEach(table -> loader.loadDays("days_" + table, days, DAY_FILE_BYTES));
+  }
+
+  private NamedFigures measure(LocalClusterController cluster, Catalog catalog, StowageSystemUnderTest system)
+      throws IOException, InterruptedException, SQLException {
+    long bytes = catalog.call(new CatalogQuery.SumTableBytes());
+    List<LocalClusterController.Node> nodes = cluster.nodes();
+    List<Night> costs = new ArrayList<>();
+    NamedFigures waitsForDrops = new NamedFigures();
+    try (var waits = new CommandWaitProbe(catalog)) {
+      for (int night = 0; night < nights; night++) {
+        var _ = waits.takeLongestMillis();
+        var busy = new CpuTimeByRoleMeter(nodes);
+        runNight(system, night);
+        double perJob = busy.millis("catalog") / jobs;
+        var idle = new CpuTimeByRoleMeter(nodes);
+        Thread.sleep(Duration.ofSeconds(idleSeconds));
+        costs.add(new Night(perJob, idle.millis("catalog") / 1e3 / idleSeconds, waits.takeLongestMillis()));
+        command.commandLine().getErr().println(costs.getLast());
+      }
+      for (var change : HUGE_CHANGES.entrySet()) {
+        system.submit(change.getValue());
+        waitsForDrops.add(change.getKey() + "_wait_ms", (double) waits.takeLongestMillis());
+      }
+    }
+    return new NamedFigures()
+        .add("last_night_over_first", costs.getLast().catalogMillisPerJob / costs.getFirst().catalogMillisPerJob)
+        .add("catalog_cpu_ms_per_job", costs.getLast().catalogMillisPerJob)
+        .add("first_idle_cores", costs.getFirst().idleCores)
+        .add("last_idle_cores", costs.getLast().idleCores)
+        .add("longest_wait_ms", (double) costs.stream().mapToLong(Night::longestWaitMillis).max().orElse(0))
+        .addAll(waitsForDrops)
+        .add("terabytes", (double) bytes / 1e12);
+  }
+
+  private void runNight(StowageSystemUnderTest system, int night) throws IOException, InterruptedException {
+    var random = new SplittableRandom(seed);
+    List<Callable<Integer>> all = new ArrayList<>();
+    for (int job = 0; job < jobs; job++) {
+      String input =
+          job % JOBS_PER_READ_OF_A_DAY == 0
+              ? "days_%d WHERE a = %d".formatted(random.nextInt(tablesOfDays), Math.floorMod(night - nights, days))
+              : "stored_" + random.nextInt(tables);
+      String sql =
+          "CREATE OR REPLACE TABLE output_%d AS SELECT id, b, c + %d AS c FROM %s".formatted(job, night, input);
+      all.add(
+          () -> {
+            system.submit(sql);
+            return 0;
+          });
+    }
+    try (ExecutorService threads = Executors.newFixedThreadPool(concurrency)) {
+      for (Future<Integer> job : threads.invokeAll(all)) {
+        job.get();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException("a job failed: " + e.getCause(), e);
+    }
+  }
+
+  /** From the death of the only member until it answers again. */
+  private static double secondsToRestart(LocalClusterController cluster, Catalog catalog) throws IOException {
+    for (ProcessHandle member : cluster.status().processes(node -> node.role().equals("catalog"))) {
+      member.destroyForcibly();
+      member.onExit().join();
+    }
+    Stopwatch clock = Stopwatch.createStarted();
+    cluster.grow(List.of());
+    var _ = catalog.call(new CatalogQuery.ListLiveAttempts());
+    return (double) clock.elapsed().toMillis() / 1e3;
+  }
+}

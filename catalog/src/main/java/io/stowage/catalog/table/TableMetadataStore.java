@@ -211,12 +211,7 @@ public final class TableMetadataStore {
 
   /** The different lists of workers that hold the own files of a current or kept version. */
   public List<List<WorkerId>> holderListsOf(TableVersion version) {
-    return TableVersionSet.EMPTY
-        .with(liveFiles.groupsOf(version))
-        .files(version.ownFiles())
-        .map(DataFile::holders)
-        .distinct()
-        .toList();
+    return TableVersionSet.EMPTY.with(liveFiles.groupsOf(version)).holderLists(version.ownFiles()).toList();
   }
 
   /** Returns the version of a table that an attempt has pinned, with all its second layouts. */

@@ -1,5 +1,7 @@
 package io.stowage.catalog.table;
 
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.job.TableGoals;
@@ -13,6 +15,7 @@ import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import java.nio.IntBuffer;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -119,7 +122,21 @@ public final class TableVersionSet {
 
   /** The distinct lists of workers that hold these files. */
   Stream<List<WorkerId>> holderLists(StoredFileSet files) {
-    return files.map(this::group, AttemptFileGroup::holders).distinct();
+    Map<IntBuffer, List<WorkerId>> byNumbers = new LinkedHashMap<>();
+    files
+        .positions()
+        .forEach(
+            (attempt, positions) -> {
+              FileHolderLists lists = group(attempt).holderLists();
+              lists.forEachOf(
+                  positions,
+                  (index, workers, from, to) -> {
+                    if (!byNumbers.containsKey(IntBuffer.wrap(workers, from, to - from))) {
+                      byNumbers.put(IntBuffer.wrap(Arrays.copyOfRange(workers, from, to)), lists.get(index));
+                    }
+                  });
+            });
+    return byNumbers.values().stream();
   }
 
   /** Differs whenever any file of the version has other holders. */

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.model.schema.SchemaCommand;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -151,14 +152,47 @@ class LargeManifestTest {
     assertThat(large).isLessThan(small + 50_000 * 20);
   }
 
-  private static long bytesAllocatedToDropOneFile(int count) {
+  @Test
+  void theHistoryTakesAndGivesBackALargeTableWithoutWalkingIt() {
+    long small = bytesAllocatedToDropAndTruncate(100);
+    long large = bytesAllocatedToDropAndTruncate(50_000);
+
+    assertThat(large).isLessThan(small + 50_000 * 20);
+  }
+
+  private static long bytesAllocatedToDropAndTruncate(int count) {
     var driver = new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), 3);
+    var _ = load(driver, count);
+    return bytesAllocatedBy(
+        () -> {
+          driver.commit(driver.start("t"), new TableChange.Drop());
+          driver.run(new SchemaCommand.UndropTable("t"));
+          assertThat(driver.table("t").statistics().files()).isEqualTo(count);
+          driver.commit(driver.start("t"), new TableChange.Truncate());
+          assertThat(driver.table("t").statistics().files()).isZero();
+        });
+  }
+
+  private static long bytesAllocatedBy(Runnable work) {
+    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    work.run();
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+
+  private static DataFile[] load(CatalogTestDriver driver, int count) {
     CatalogTestDriver.RunningJob load = driver.start("t");
     DataFile[] files =
         IntStream.range(0, count)
             .mapToObj(i -> CatalogTestDriver.file(load, i, RoutingInterval.ALL, w(0), w(1)))
             .toArray(DataFile[]::new);
     driver.commit(load, new TableChange.Create(CatalogTestDriver.unpartitioned(files)));
+    return files;
+  }
+
+  private static long bytesAllocatedToDropOneFile(int count) {
+    var driver = new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), 3);
+    DataFile[] files = load(driver, count);
     Table table = driver.table("t");
     var nothing =
         new TableChange.Append(
@@ -171,10 +205,7 @@ class LargeManifestTest {
         new TableChange.ChangeRows(
             nothing, List.of(), List.of(files[0].id()), List.of(), List.of(Privilege.DELETE));
     CatalogTestDriver.RunningJob delete = driver.start("t", "t");
-    var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long before = threads.getCurrentThreadAllocatedBytes();
-    assertThat(driver.commit(delete, change)).isInstanceOf(CommitReply.Published.class);
-    return threads.getCurrentThreadAllocatedBytes() - before;
+    return bytesAllocatedBy(() -> assertThat(driver.commit(delete, change)).isInstanceOf(CommitReply.Published.class));
   }
 
   @Test

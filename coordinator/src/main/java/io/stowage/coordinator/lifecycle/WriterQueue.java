@@ -1,5 +1,8 @@
 package io.stowage.coordinator.lifecycle;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
 import com.google.common.collect.ArrayListMultimap;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
@@ -30,7 +33,7 @@ final class WriterQueue {
   /** One job's place, which it keeps through all its attempts. */
   final class Place {
     private final WriterClaim claim;
-    private final CountDownLatch left = new CountDownLatch(1);
+    private final CompletableFuture<Boolean> left = new CompletableFuture<>();
     private List<Place> ahead;
     private volatile @Nullable FileSelection selection;
 
@@ -69,12 +72,16 @@ final class WriterQueue {
 
     /** Returns whether all its rivals have ended in time. */
     boolean await() throws InterruptedException {
-      boolean inTime = true;
-      for (Iterator<Place> rivals = ahead.iterator(); inTime && rivals.hasNext(); ) {
-        inTime = rivals.next().left.await(LONGEST_WAIT_FOR_ONE.toMillis(), TimeUnit.MILLISECONDS);
+      try {
+        for (Place rival : ahead) {
+          rival.left.get(LONGEST_WAIT_FOR_ONE.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        return true;
+      } catch (ExecutionException | TimeoutException _) {
+        return false;
+      } finally {
+        ahead = List.of();
       }
-      ahead = List.of();
-      return inTime;
     }
 
     void leave() {
@@ -82,7 +89,7 @@ final class WriterQueue {
         places.remove(claim.target().name(), this);
       }
       ahead = List.of();
-      left.countDown();
+      left.complete(true);
     }
   }
 

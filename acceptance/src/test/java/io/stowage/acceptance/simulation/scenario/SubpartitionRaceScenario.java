@@ -75,7 +75,8 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
       client.insist(
           "CREATE TABLE t (day bigint, k bigint, v bigint%s) PARTITIONED BY HASH (k) PARTITIONS 2 SUBPARTITIONED BY (day)"
               .formatted(key.map(", PRIMARY KEY (%s)"::formatted).orElse("")));
-      client.insist("INSERT INTO t SELECT k % 3, k, k FROM generate_series(1, 18) g(k)");
+      client.insist("ALTER TABLE t SET RETENTION '7 days'");
+ client.insist("INSERT INTO t SELECT k % 3, k, k FROM generate_series(1, 18) g(k)");
       verifiedVersion = versionsFrom(0).getLast();
     }
 

@@ -127,7 +127,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`history-former-owner-pays-for-kept-files`](history-former-owner-pays-for-kept-files.md). A former owner paid for kept files.
 - [`history-gives-no-room-to-copy-or-delete`](history-gives-no-room-to-copy-or-delete.md). A COPY's input and a DELETE get no room from history.
 - [`history-gives-no-room-to-job`](history-gives-no-room-to-job.md). History gave no room to a short job, and all of it to a long one that could not fit.
-- [`history-huge-change-holds-up-catalog`](history-huge-change-holds-up-catalog.md). A change of a table of very many files holds up the whole catalog (open).
+- [`history-huge-change-holds-up-catalog`](history-huge-change-holds-up-catalog.md). A change of a table of very many files held up the whole catalog. A COMMIT of very many tables still does (open).
 - [`history-late-packets-backdate-versions`](history-late-packets-backdate-versions.md). Late packets backdated versions.
 - [`history-leads-of-d6fb2cd8`](history-leads-of-d6fb2cd8.md). Leads about backups, history and upgrades.
 - [`history-listing-is-of-another-moment`](history-listing-is-of-another-moment.md). `system.table_history` was of another moment than the rows beside it.

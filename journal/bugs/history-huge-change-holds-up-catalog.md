@@ -1,4 +1,4 @@
-# A change of a table of very many files holds up the whole catalog (open)
+# A change of a table of very many files held up the whole catalog
 
 **Found by.** A model that read the code. [Another measured it](history-leads-of-d6fb2cd8.md#how-long-the-catalog-is-held-up) with up to 550,000 files.
 
@@ -6,7 +6,8 @@
 
 **Cause.** Each such statement is one command, which moves the records of all files under the catalog's lock.
 
-**Why it is left.** Nothing was built. The statements are atomic because they are one command. In steps, garbage collection, repair, quotas and snapshots would each meet a table that is half moved,
-and a mistake there deletes files, where the bug only costs time.
+**Fix.** The history takes the table's lists by reference, and packs them in later steps if it needs the heap. Each statement is still one command, so nothing ever meets a table that is half moved. [The figures](../catalog-costs.md#commands-that-hold-up-the-others).
 
-**Test.** The script of this name. It compares two times, so either outcome is accepted.
+**Test.** `LargeManifestTest.theHistoryTakesAndGivesBackALargeTableWithoutWalkingIt` counts what those commands allocate. The script compared two times, and all its five checks held when it was removed.
+
+**Left.** A COMMIT of thousands of tables is still one long command: `transaction-of-many-tables-holds-up-catalog`.

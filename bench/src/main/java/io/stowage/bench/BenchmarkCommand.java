@@ -1,8 +1,8 @@
 package io.stowage.bench;
 
-import io.stowage.bench.controlplane.CatalogNightsCommand;
 import io.stowage.bench.arrivals.JobArrivalsBenchmarkCommand;
 import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
+import io.stowage.bench.controlplane.CatalogNightsCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
 import io.stowage.bench.controlplane.DurabilityCommand;
 import io.stowage.bench.controlplane.JobLatencyCommand;

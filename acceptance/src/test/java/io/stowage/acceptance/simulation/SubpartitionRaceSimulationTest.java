@@ -1,8 +1,10 @@
 package io.stowage.acceptance.simulation;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class SubpartitionRaceSimulationTest {
   /** {@code SCENARIO=SubpartitionRace scripts/simulate 0 200} runs more. */
   @ParameterizedTest

@@ -1,40 +1,41 @@
 package io.stowage.bench.controlplane;
 
-import java.util.ArrayList;
-import java.util.concurrent.Callable;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.ImmutableMap;
+import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.runner.NamedFigures;
+import io.stowage.bench.systems.CpuTimeByRoleMeter;
+import io.stowage.bench.systems.LocalClusterController;
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.TemporaryClusterOptions;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.protocol.rpc.ClusterSecrets;
-import picocli.CommandLine.Command;
-import picocli.CommandLine.Model.CommandSpec;
-import io.stowage.bench.systems.CpuTimeByRoleMeter;
+import io.stowage.protocol.rpc.RpcTransport;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import picocli.CommandLine.ExitCode;
 import java.util.concurrent.Future;
-import java.io.IOException;
-import com.google.common.collect.ImmutableMap;
 import java.util.stream.IntStream;
-import java.util.List;
-import io.stowage.bench.systems.LocalClusterController;
-import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
-import io.stowage.bench.runner.NamedFigures;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
-import java.util.Optional;
-import java.nio.file.Path;
-import io.stowage.catalog.client.RemoteCatalog;
-import io.stowage.protocol.rpc.RpcTransport;
-import java.sql.SQLException;
 import picocli.CommandLine.Spec;
-import java.util.SplittableRandom;
-import com.google.common.base.Stopwatch;
-import io.stowage.bench.systems.StowageSystemUnderTest;
-import io.stowage.bench.systems.TemporaryClusterOptions;
-import io.stowage.bench.reference.TemporaryFolder;
+
 /** {@code ./stowage bench catalog-nights}: what nights of a large cluster cost its catalog. */
 @Command(
     name = "catalog-nights",
@@ -63,10 +64,16 @@ public final class CatalogNightsCommand implements Callable<Integer> {
   @Mixin TemporaryClusterOptions premises;
   @Mixin StandInOptions standIns;
 
-  @Option(names = "--tables", paramLabel = "N", description = "Stored tables, of 2.8 GB on average.")
+  @Option(
+      names = "--tables",
+      paramLabel = "N",
+      description = "Stored tables, of 2.8 GB on average.")
   int tables = 20_000;
 
-  @Option(names = "--tables-of-days", paramLabel = "N", description = "Further ones, with a file of 8 MB for each day and worker.")
+  @Option(
+      names = "--tables-of-days",
+      paramLabel = "N",
+      description = "Further ones, with a file of 8 MB for each day and worker.")
   int tablesOfDays = 3;
 
   @Option(names = "--days", paramLabel = "N", description = "Subpartitions of each of those.")
@@ -99,7 +106,11 @@ public final class CatalogNightsCommand implements Callable<Integer> {
         LocalClusterController cluster = premises.cluster(scratch)) {
       cluster.start(
           List.of(
-              "--workers=0", "--catalogs=1", "--catalog-memory=4g", "--coordinator-memory=4g", "--layout-budget=0"));
+              "--workers=0",
+              "--catalogs=1",
+              "--catalog-memory=4g",
+              "--coordinator-memory=4g",
+              "--layout-budget=0"));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
       try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
           var transport = new RpcTransport(secrets);
@@ -128,7 +139,8 @@ public final class CatalogNightsCommand implements Callable<Integer> {
         .forEach(table -> loader.loadDays("days_" + table, days, DAY_FILE_BYTES));
   }
 
-  private NamedFigures measure(LocalClusterController cluster, Catalog catalog, StowageSystemUnderTest system)
+  private NamedFigures measure(
+      LocalClusterController cluster, Catalog catalog, StowageSystemUnderTest system)
       throws IOException, InterruptedException, SQLException {
     long bytes = catalog.call(new CatalogQuery.SumTableBytes());
     List<LocalClusterController.Node> nodes = cluster.nodes();
@@ -142,7 +154,9 @@ public final class CatalogNightsCommand implements Callable<Integer> {
         double perJob = busy.millis("catalog") / jobs;
         var idle = new CpuTimeByRoleMeter(nodes);
         Thread.sleep(Duration.ofSeconds(idleSeconds));
-        costs.add(new Night(perJob, idle.millis("catalog") / 1e3 / idleSeconds, waits.takeLongestMillis()));
+        costs.add(
+            new Night(
+                perJob, idle.millis("catalog") / 1e3 / idleSeconds, waits.takeLongestMillis()));
         command.commandLine().getErr().println(costs.getLast());
       }
       for (var change : HUGE_CHANGES.entrySet()) {
@@ -151,25 +165,32 @@ public final class CatalogNightsCommand implements Callable<Integer> {
       }
     }
     return new NamedFigures()
-        .add("last_night_over_first", costs.getLast().catalogMillisPerJob / costs.getFirst().catalogMillisPerJob)
+        .add(
+            "last_night_over_first",
+            costs.getLast().catalogMillisPerJob / costs.getFirst().catalogMillisPerJob)
         .add("catalog_cpu_ms_per_job", costs.getLast().catalogMillisPerJob)
         .add("first_idle_cores", costs.getFirst().idleCores)
         .add("last_idle_cores", costs.getLast().idleCores)
-        .add("longest_wait_ms", (double) costs.stream().mapToLong(Night::longestWaitMillis).max().orElse(0))
+        .add(
+            "longest_wait_ms",
+            (double) costs.stream().mapToLong(Night::longestWaitMillis).max().orElse(0))
         .addAll(waitsForDrops)
         .add("terabytes", (double) bytes / 1e12);
   }
 
-  private void runNight(StowageSystemUnderTest system, int night) throws IOException, InterruptedException {
+  private void runNight(StowageSystemUnderTest system, int night)
+      throws IOException, InterruptedException {
     var random = new SplittableRandom(seed);
     List<Callable<Integer>> all = new ArrayList<>();
     for (int job = 0; job < jobs; job++) {
       String input =
           job % JOBS_PER_READ_OF_A_DAY == 0
-              ? "days_%d WHERE a = %d".formatted(random.nextInt(tablesOfDays), Math.floorMod(night - nights, days))
+              ? "days_%d WHERE a = %d"
+                  .formatted(random.nextInt(tablesOfDays), Math.floorMod(night - nights, days))
               : "stored_" + random.nextInt(tables);
       String sql =
-          "CREATE OR REPLACE TABLE output_%d AS SELECT id, b, c + %d AS c FROM %s".formatted(job, night, input);
+          "CREATE OR REPLACE TABLE output_%d AS SELECT id, b, c + %d AS c FROM %s"
+              .formatted(job, night, input);
       all.add(
           () -> {
             system.submit(sql);
@@ -186,7 +207,8 @@ public final class CatalogNightsCommand implements Callable<Integer> {
   }
 
   /** From the death of the only member until it answers again. */
-  private static double secondsToRestart(LocalClusterController cluster, Catalog catalog) throws IOException {
+  private static double secondsToRestart(LocalClusterController cluster, Catalog catalog)
+      throws IOException {
     for (ProcessHandle member : cluster.status().processes(node -> node.role().equals("catalog"))) {
       member.destroyForcibly();
       member.onExit().join();

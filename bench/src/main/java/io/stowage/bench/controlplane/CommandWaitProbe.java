@@ -1,15 +1,16 @@
 package io.stowage.bench.controlplane;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.stowage.catalog.client.Catalog;
-import java.util.concurrent.CompletableFuture;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.List;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
 /** Sends the catalog a command that does nothing, again and again, and notes the longest wait. */
 final class CommandWaitProbe implements AutoCloseable {
   private static final Duration BETWEEN_CALLS = Duration.ofMillis(10);

@@ -11,7 +11,6 @@ import io.stowage.bench.workload.WorkloadJob;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.protocol.rpc.ClusterSecrets;
-import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -41,7 +40,7 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   private static final int ROWS_PER_PARTITION = 100;
   private static final int FILES_PER_STORED_TABLE = 1024;
   private static final long BYTES_PER_STORED_FILE = 2 << 20;
- private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
+  private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
   private static final String ROW = "%12s %8s %8s %8s %18s %14s %15s%n";
 
   @Spec CommandSpec command;
@@ -79,7 +78,8 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     PrintWriter out = command.commandLine().getOut();
     out.printf(
-        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n", standIns.workers);
+        "%d STAND-IN workers, which do no work; a job has tasks on those of its tables' group.%n",
+        standIns.workers);
     out.printf(
         ROW,
         "coordinators",
@@ -94,12 +94,13 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
       cluster.start(options(coordinators.getFirst()));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
       try (StubWorkerPool stubWorkers =
-              new StubWorkerPool(secrets, cluster.addressesOf( "coordinator"));
+              new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
           RpcTransport transport = new RpcTransport(secrets)) {
         stubWorkers.start(standIns.paces(), scratch.folder());
         createTables(cluster);
-        Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf( "catalog"));
-        new StoredTableLoader(catalog, stubWorkers).load(tables, _ -> FILES_PER_STORED_TABLE, BYTES_PER_STORED_FILE);
+        Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf("catalog"));
+        new StoredTableLoader(catalog, stubWorkers)
+            .load(tables, _ -> FILES_PER_STORED_TABLE, BYTES_PER_STORED_FILE);
         for (int count : coordinators) {
           cluster.grow(options(count));
           measure(cluster, out);

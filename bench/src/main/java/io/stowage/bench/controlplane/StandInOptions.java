@@ -1,9 +1,10 @@
 package io.stowage.bench.controlplane;
 
 import java.time.Duration;
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
+
 /** The options that describe a fleet of stand-in workers. */
 final class StandInOptions {
   @Option(names = "--workers", paramLabel = "N", description = "Stand-ins, four on each machine.")
@@ -15,7 +16,10 @@ final class StandInOptions {
   @Option(names = "--row-nanos", paramLabel = "N", description = "What a task takes for each row.")
   double nanosPerRow = StubPace.AT_ONCE.nanosPerRow();
 
-  @Option(names = "--round-trip-ms", paramLabel = "N", description = "Added to each call that runs tasks.")
+  @Option(
+      names = "--round-trip-ms",
+      paramLabel = "N",
+      description = "Added to each call that runs tasks.")
   int roundTripMillis = 0;
 
   @Option(names = "--slow", paramLabel = "N", description = "Stand-ins that are slower.")

@@ -1,11 +1,5 @@
 package io.stowage.bench.controlplane;
 
-import java.util.ArrayList;
-import io.stowage.catalog.request.CatalogQuery;
-import java.util.function.IntUnaryOperator;
-import java.util.function.LongFunction;
-import io.stowage.model.layout.Subpartitioning;
-import io.stowage.model.type.Value;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -17,16 +11,20 @@ import io.stowage.catalog.placement.GroupCopysetChooser;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +33,8 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -80,7 +80,10 @@ final class StoredTableLoader {
                             write(
                                 "stored_" + table,
                                 0,
-                                attempt -> create(layout, files(attempt, slices, fileBytes, Optional.empty()))),
+                                attempt ->
+                                    create(
+                                        layout,
+                                        files(attempt, slices, fileBytes, Optional.empty()))),
                         threads))
             .toList()
             .forEach(CompletableFuture::join);
@@ -88,10 +91,14 @@ final class StoredTableLoader {
     }
   }
 
-  /** Makes a table on all workers, with the subpartitions {@code a = 0} and so on, a day at a time. */
+  /**
+   * Makes a table on all workers, with the subpartitions {@code a = 0} and so on, a day at a time.
+   */
   void loadDays(String table, int days, long fileBytes) {
     Scheme slices = Scheme.hash(List.of(DataType.BIGINT), topology.placement().slices());
-    var byDay = new Subpartitioning(List.of(1), Subpartitioning.placeholder(1, DataType.BIGINT), "$1", false);
+    var byDay =
+        new Subpartitioning(
+            List.of(1), Subpartitioning.placeholder(1, DataType.BIGINT), "$1", false);
     Layout layout = layoutOf(slices, Optional.of(byDay));
     write(table, 0, _ -> create(layout, List.of()));
     long layoutVersion =
@@ -103,7 +110,8 @@ final class StoredTableLoader {
           day + 1,
           attempt -> {
             List<DataFile> files = files(attempt, slices, fileBytes, value);
-            return new TableChange.Append(layoutVersion, layout, List.of(), statisticsOf(files), files);
+            return new TableChange.Append(
+                layoutVersion, layout, List.of(), statisticsOf(files), files);
           });
     }
   }
@@ -127,15 +135,24 @@ final class StoredTableLoader {
         new ArrayList<>(
             Collections.nCopies(
                 FIELDS.size(),
-                new FieldStatistics(0, rows * Long.BYTES, rows, new Value.Whole(0), new Value.Whole(rows), List.of())));
+                new FieldStatistics(
+                    0,
+                    rows * Long.BYTES,
+                    rows,
+                    new Value.Whole(0),
+                    new Value.Whole(rows),
+                    List.of())));
     files
         .getFirst()
         .subpartition()
-        .ifPresent(day -> fields.set(1, new FieldStatistics(0, rows * Long.BYTES, 1, day, day, List.of())));
+        .ifPresent(
+            day ->
+                fields.set(1, new FieldStatistics(0, rows * Long.BYTES, 1, day, day, List.of())));
     return fields;
   }
 
-  private List<DataFile> files(long attempt, Scheme slices, long bytes, Optional<Value> subpartition) {
+  private List<DataFile> files(
+      long attempt, Scheme slices, long bytes, Optional<Value> subpartition) {
     var random = new SplittableRandom(attempt);
     List<DataFile> files =
         IntStream.range(0, slices.partitions())
@@ -159,7 +176,8 @@ final class StoredTableLoader {
 
   private void write(String table, int number, LongFunction<TableChange> changeOfAttempt) {
     var submission =
-        new JobSubmission(table + "-" + number,
+        new JobSubmission(
+            table + "-" + number,
             topology.liveCoordinators().getFirst().id(),
             Optional.empty(),
             SubmissionFingerprint.NONE,

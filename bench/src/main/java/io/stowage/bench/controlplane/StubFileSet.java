@@ -1,11 +1,12 @@
 package io.stowage.bench.controlplane;
 
+import com.google.common.collect.ContiguousSet;
+import com.google.common.collect.Lists;
+import io.stowage.model.table.FileId;
 import java.util.Arrays;
 import java.util.Collections;
-import com.google.common.collect.ContiguousSet;
-import io.stowage.model.table.FileId;
 import java.util.List;
-import com.google.common.collect.Lists;
+
 /** The ids of a stand-in's files, in 16 bytes each, since all stand-ins share one heap. */
 final class StubFileSet {
   /** Attempt and name of each file, ascending. Most files come in that order. */
@@ -48,6 +49,8 @@ final class StubFileSet {
   private List<FileId> view() {
     return Lists.transform(
         ContiguousSet.closedOpen(0, files).asList(),
-        at -> new FileId(ids[2 * at], (int) (ids[2 * at + 1] >> Integer.SIZE), (int) ids[2 * at + 1]));
+        at ->
+            new FileId(
+                ids[2 * at], (int) (ids[2 * at + 1] >> Integer.SIZE), (int) ids[2 * at + 1]));
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.bench.controlplane;
 
 import java.time.Duration;
+
 /**
  * How long a stand-in takes to answer.
  *

@@ -1,15 +1,16 @@
 package io.stowage.bench.controlplane;
 
-import java.util.Collections;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.List;
-import java.util.function.LongSupplier;
 import io.stowage.protocol.link.NetworkLinkLoad;
-import java.util.PriorityQueue;
-import java.util.function.Supplier;
-import java.util.concurrent.TimeUnit;
 import io.stowage.protocol.link.WorkerLoad;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
 /**
  * A stand-in's cores. Each task takes the core that is free first, in the order of arrival. A task
  * keeps its time even if it is cancelled.
@@ -41,7 +42,8 @@ final class StubTaskQueue {
     forgetEndedBy(now);
     long last = now;
     for (long ofTask : rows) {
-      long end = Math.max(now, coresFreeAt.remove()) + Math.round((double) ofTask * pace.nanosPerRow());
+      long end =
+          Math.max(now, coresFreeAt.remove()) + Math.round((double) ofTask * pace.nanosPerRow());
       coresFreeAt.add(end);
       taskEnds.add(end);
       last = Math.max(last, end);
@@ -52,7 +54,11 @@ final class StubTaskQueue {
   synchronized WorkerLoad load() {
     forgetEndedBy(nanoClock.getAsLong());
     return new WorkerLoad(
-        NetworkLinkLoad.IDLE, (double) taskEnds.size() / pace.cores(), !taskEnds.isEmpty(), false, List.of());
+        NetworkLinkLoad.IDLE,
+        (double) taskEnds.size() / pace.cores(),
+        !taskEnds.isEmpty(),
+        false,
+        List.of());
   }
 
   private void forgetEndedBy(long now) {

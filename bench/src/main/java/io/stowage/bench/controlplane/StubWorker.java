@@ -1,7 +1,5 @@
 package io.stowage.bench.controlplane;
 
-import io.stowage.model.type.DataSize;
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -13,6 +11,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataSize;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
@@ -28,6 +27,7 @@ import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.ShufflePartitionData;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.worker.membership.WorkerFileInventory;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
@@ -38,28 +38,30 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A stub that answers a coordinator's calls as a worker would, at the pace of its {@link StubTaskQueue}, but does no work. It
- * remembers the ids of the files that it claims to have written, so that garbage collection is
- * exercised too.
+ * A stub that answers a coordinator's calls as a worker would, at the pace of its {@link
+ * StubTaskQueue}, but does no work. It remembers the ids of the files that it claims to have
+ * written, so that garbage collection is exercised too.
  */
 final class StubWorker implements WorkerApi, WorkerFileInventory {
   private static final int REMEMBERED_TASKS = 1024;
-  
 
   private final ImmutableBytes sketch;
   private final Map<WorkerId, StubWorker> peers;
-  private final StubTaskQueue queue;
- private final StubFileSet files = new StubFileSet();
+  private volatile StubTaskQueue queue = new StubTaskQueue(StubPace.AT_ONCE, System::nanoTime);
+  private final StubFileSet files = new StubFileSet();
   private final SequencedMap<WritingTask, List<DataFile>> copied = new LinkedHashMap<>();
+
+  /** The attempts that wrote the stored tables. */
+  private final Set<Long> storedAttempts;
 
   private record WritingTask(long attempt, int task) {}
 
-  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, StubTaskQueue queue) {
- this.queue = queue;
+  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows, Set<Long> storedAttempts) {
+    this.storedAttempts = storedAttempts;
     this.sketch = StubTaskReportBuilder.sketchOf(id);
     this.peers = fellows;
   }
@@ -70,7 +72,19 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
         tasks.stream().map(task -> new StubTaskReportBuilder(stage, task).report(sketch)).toList();
     return queue.run(
         Lists.transform(reports, StubWorker::rowsOf),
-        () -> IntStream.range(0, tasks.size()).mapToObj(i -> finish(stage, tasks.get(i), reports.get(i))).toList());
+        () ->
+            IntStream.range(0, tasks.size())
+                .mapToObj(i -> finish(stage, tasks.get(i), reports.get(i)))
+                .toList());
+  }
+
+  /** For the tasks that come from now on. */
+  void setPace(StubPace pace) {
+    queue = new StubTaskQueue(pace, System::nanoTime);
+  }
+
+  WorkerLoad currentLoad() {
+    return queue.load();
   }
 
   /** The most that any operator of the task has had. */
@@ -211,7 +225,7 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
 
   @Override
   public boolean has(FileId file) {
-    return files.contains(file);
+    return storedAttempts.contains(file.attempt()) || files.contains(file);
   }
 
   void assumeStored(FileId file) {

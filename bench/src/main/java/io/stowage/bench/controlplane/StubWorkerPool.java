@@ -2,7 +2,6 @@ package io.stowage.bench.controlplane;
 
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerRpcService;
@@ -20,7 +19,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 
 /**
  * Runs many stub workers in this process. Each has its own port, and uses a real worker's code to
@@ -35,7 +33,8 @@ final class StubWorkerPool implements AutoCloseable {
   private final RpcTransport transport;
   private final List<NodeAddress> coordinators;
   private final Map<WorkerId, StubWorker> workers = new ConcurrentHashMap<>();
-  
+
+  private final Set<Long> storedAttempts = ConcurrentHashMap.newKeySet();
   private final PeerAddressCache peers = new PeerAddressCache();
   private final List<WorkerMembershipService> presences = new ArrayList<>();
 
@@ -47,7 +46,7 @@ final class StubWorkerPool implements AutoCloseable {
 
   /** Returns when all have joined. */
   void start(List<StubPace> paces, Path folder) {
- paces.forEach(pace -> presences.add(presence(presences.size(), pace, folder)));
+    paces.forEach(pace -> presences.add(presence(presences.size(), pace, folder)));
     CompletableFuture.allOf(
             presences.stream()
                 .map(WorkerMembershipService::admitted)
@@ -58,7 +57,8 @@ final class StubWorkerPool implements AutoCloseable {
 
   /** Has the holders of one attempt's files vouch for them. */
   void assumeStored(List<DataFile> files) {
-    
+    storedAttempts.add(files.getFirst().id().attempt());
+
     files.forEach(
         file ->
             file.holders()
@@ -77,8 +77,8 @@ final class StubWorkerPool implements AutoCloseable {
 
   private WorkerMembershipService presence(int index, StubPace pace, Path folder) {
     WorkerId id = idOf(index);
-    var queue = new StubTaskQueue(pace, System::nanoTime);
- StubWorker worker = new StubWorker(id, workers, queue);
+    StubWorker worker = new StubWorker(id, workers, storedAttempts);
+    worker.setPace(pace);
     workers.put(id, worker);
     NodeAddress address =
         transport.serve(
@@ -91,7 +91,9 @@ final class StubWorkerPool implements AutoCloseable {
             coordinators,
             List.of(),
             "machine-" + index / WORKERS_PER_MACHINE,
-            "", pace.cores(), MEMORY,
+            "",
+            pace.cores(),
+            MEMORY,
             folder.resolve(id.name()),
             secrets);
     WorkerMembershipService membershipService =
@@ -100,7 +102,7 @@ final class StubWorkerPool implements AutoCloseable {
             transport,
             JoinedCatalogIdentityFile.in(config.data().getFirst(), secrets.clusterId()),
             worker,
-            queue::load,
+            worker::currentLoad,
             new PeerAddressCache(),
             Thread.ofVirtual());
     membershipService.start(address);

@@ -3,18 +3,14 @@ package io.stowage.bench.controlplane;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.MembershipCatalogCommand;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Stops one stand-in, and times the catalog's answers until a while after its repair has begun. */
 record WorkerDeathProbe(Catalog catalog, StubWorkerPool workers) {
-  
 
   /** It does not wait for the worker to return, as repair would. */
   String run(Duration length) throws InterruptedException {
@@ -36,7 +32,8 @@ record WorkerDeathProbe(Catalog catalog, StubWorkerPool workers) {
     return String.format(
         Locale.ROOT,
         "A worker with %,d files died. The slowest command took %d ms, and %,d copies were made in %d s.",
-        before.getOrDefault(dead, 0L), waits.takeLongestMillis(),
+        before.getOrDefault(dead, 0L),
+        waits.takeLongestMillis(),
         total(catalog.call(new CatalogQuery.CountReplicasByWorker())) - total(before),
         length.toSeconds());
   }

@@ -1,8 +1,8 @@
 package io.stowage.bench.systems;
 
-import io.stowage.protocol.rpc.NodeAddress;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;

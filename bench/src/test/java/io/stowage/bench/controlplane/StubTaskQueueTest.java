@@ -1,10 +1,12 @@
 package io.stowage.bench.controlplane;
 
-import java.util.concurrent.atomic.AtomicLong;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 class StubTaskQueueTest {
   @Test
   void tasksWaitForACoreAndTheAnswerForTheRoundTrip() {

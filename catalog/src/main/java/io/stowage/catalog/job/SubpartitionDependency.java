@@ -1,9 +1,10 @@
 package io.stowage.catalog.job;
 
-import java.util.Collection;
 import com.google.common.collect.ImmutableSet;
-import java.util.Set;
 import io.stowage.model.type.Value;
+import java.util.Collection;
+import java.util.Set;
+
 /**
  * The subpartitions of its target on whose rows an attempt's change depends. Whatever other jobs do
  * to the rest, the change is the one that the job would make if it ran after them.

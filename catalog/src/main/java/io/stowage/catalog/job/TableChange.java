@@ -340,7 +340,8 @@ public sealed interface TableChange {
 
   /**
    * Deletes some rows and adds others, as DELETE, UPDATE and MERGE do. The attempt must have pinned
-   * the target, and the rows on which it {@linkplain SubpartitionDependency depends} must not have changed since.
+   * the target, and the rows on which it {@linkplain SubpartitionDependency depends} must not have
+   * changed since.
    *
    * @param added the new rows, perhaps none. Its unique keys are ignored.
    * @param deletions for the files that lose some of their rows

@@ -1,6 +1,5 @@
 package io.stowage.catalog.request;
 
-import io.stowage.model.type.Value;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -48,6 +47,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
 import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.List;
 import java.util.Map;

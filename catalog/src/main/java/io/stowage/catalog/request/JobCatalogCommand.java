@@ -1,6 +1,5 @@
 package io.stowage.catalog.request;
 
-import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.ChangedFiles;
 import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobFailure;
@@ -12,6 +11,7 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
@@ -99,10 +99,19 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
    * @param dependency if absent, a change that needs its target's rows needs all of them unchanged
    */
   record Commit(
-      long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics,
+      long job,
+      long attempt,
+      TableChange change,
+      Map<WorkerId, Long> newcomers,
+      JobMetrics metrics,
       Optional<SubpartitionDependency> dependency)
       implements JobCatalogCommand<CommitReply> {
-    public Commit(long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics) {
+    public Commit(
+        long job,
+        long attempt,
+        TableChange change,
+        Map<WorkerId, Long> newcomers,
+        JobMetrics metrics) {
       this(job, attempt, change, newcomers, metrics, Optional.empty());
     }
 

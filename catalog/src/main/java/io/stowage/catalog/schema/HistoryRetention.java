@@ -1,7 +1,5 @@
 package io.stowage.catalog.schema;
 
-import java.util.function.IntSupplier;
-import io.stowage.protocol.version.SoftwareRelease;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryEntry;
@@ -14,11 +12,12 @@ import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
@@ -37,7 +36,8 @@ public final class HistoryRetention {
   private final TableMetadataStore tables;
   private final IntSupplier clusterVersion;
 
-  HistoryRetention(HistoryIndex index, TableMetadataStore tables, IntSupplier clusterVersion) { this.clusterVersion = clusterVersion;
+  HistoryRetention(HistoryIndex index, TableMetadataStore tables, IntSupplier clusterVersion) {
+    this.clusterVersion = clusterVersion;
     this.index = index;
     this.tables = tables;
   }
@@ -190,11 +190,20 @@ public final class HistoryRetention {
 
   private int endEach(Supplier<Optional<HistoryEntry>> next) {
     int ended = 0;
-    long room = clusterVersion.getAsInt() < SoftwareRelease.SHORT_COMMANDS_VERSION ? Long.MAX_VALUE : RECORD_BYTES_PER_COMMAND;
+    long room =
+        clusterVersion.getAsInt() < SoftwareRelease.SHORT_COMMANDS_VERSION
+            ? Long.MAX_VALUE
+            : RECORD_BYTES_PER_COMMAND;
     for (var entry = next.get();
         entry.isPresent() && ended < HistoryCatalogCommand.MOST_VERSIONS && room > 0;
         entry = next.get()) {
-      room -= entry.get().ending().flatMap(HistoryEntry.Ending::charge).map(HistoryEntry.Charge::recordBytes).orElse(0L);
+      room -=
+          entry
+              .get()
+              .ending()
+              .flatMap(HistoryEntry.Ending::charge)
+              .map(HistoryEntry.Charge::recordBytes)
+              .orElse(0L);
       ended += endThrough(entry.get().tableId(), entry.get().serial());
     }
     return ended;

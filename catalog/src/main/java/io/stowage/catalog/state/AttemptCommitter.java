@@ -93,7 +93,9 @@ final class AttemptCommitter {
         && !editor.names().scopedNameOf(name).equals(scopedName)) {
       return new CommitReply.Conflict("another sending of the transaction was committed");
     }
-    var detector = new CommitConflictDetector(tables, attempt, target, nodes.clusterVersion(), command.dependency());
+    var detector =
+        new CommitConflictDetector(
+            tables, attempt, target, nodes.clusterVersion(), command.dependency());
     Optional<String> conflict = detector.conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());

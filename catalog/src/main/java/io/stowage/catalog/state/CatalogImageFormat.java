@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.table.KeptFileGroup;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.CodedInputStream;
@@ -21,6 +20,7 @@ import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.schema.ObjectDefinition;
 import io.stowage.catalog.schema.Workspace;
 import io.stowage.catalog.table.HistoryImage;
+import io.stowage.catalog.table.KeptFileGroup;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.TableVersionSetFormat;
 import io.stowage.protocol.version.VersionedMessageCodec;

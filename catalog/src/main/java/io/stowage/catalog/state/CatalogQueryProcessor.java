@@ -120,7 +120,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadNextManifestPage(ManifestPosition from) -> nextPage(from);
       case CatalogQuery.ListSubpartitions(String name) -> {
         TableVersionSet table = tables.versionsOf(names.keyOf(name));
-        yield () -> table.current().flatMap(it -> ManifestPager.forOneReply().subpartitions(table, it));
+        yield () ->
+            table.current().flatMap(it -> ManifestPager.forOneReply().subpartitions(table, it));
       }
       case CatalogQuery.ListLiveFiles(Optional<FileId> after) ->
           ready(tables.filesAfter(after, REPLICAS_PER_PAGE));

@@ -295,7 +295,7 @@ public final class CatalogState {
       accessControl.closeToPublic();
     }
     jobs.recordHeldFailures(now);
- tables.packKeptFiles(capacity);
+    tables.packKeptFiles(capacity);
     return (R) reply;
   }
 

@@ -204,7 +204,7 @@ public final class AttemptFileGroup {
   }
 
   /** Files of groups with equal edges that agree in this are in the same slice. */
- int firstPartition(int index) {
+  int firstPartition(int index) {
     return (int) get(index, Attribute.FIRST_PARTITION);
   }
 

@@ -1,7 +1,7 @@
 package io.stowage.catalog.table;
 
-import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.table.DataFile;
@@ -26,12 +26,16 @@ public final class CommitConflictDetector {
   private final JobAttempt attempt;
   private final String key;
   private final int clusterVersion;
- private final Optional<SubpartitionDependency> dependency;
+  private final Optional<SubpartitionDependency> dependency;
 
   /** The attempt must have a target, and {@code key} is that of what its name means now. */
   public CommitConflictDetector(
-      TableMetadataStore tables, JobAttempt attempt, String key, int clusterVersion, Optional<SubpartitionDependency> dependency) {
- this.dependency = dependency;
+      TableMetadataStore tables,
+      JobAttempt attempt,
+      String key,
+      int clusterVersion,
+      Optional<SubpartitionDependency> dependency) {
+    this.dependency = dependency;
     this.tables = tables;
     this.attempt = attempt;
     this.key = key;
@@ -80,7 +84,8 @@ public final class CommitConflictDetector {
               && (!attempt.readsTarget() || hasSameRows(table));
       case TableChange.Append append ->
           table.layoutVersion() == append.layoutVersion()
-              && (table.declaredKeys().isEmpty() || (attempt.readsTarget() && hasNeededRows(table, append)));
+              && (table.declaredKeys().isEmpty()
+                  || (attempt.readsTarget() && hasNeededRows(table, append)));
       case TableChange.Rewrite rewrite ->
           table.layoutVersion() == rewrite.layoutVersion()
               && table.dataVersion() == rewrite.dataVersion()
@@ -91,7 +96,8 @@ public final class CommitConflictDetector {
           convert.fields().wasPlannedFor(table)
               && table.dataVersion() == convert.dataVersion()
               && retypesAllLayouts(table, convert);
-      case TableChange.ChangeRows rows -> hasNeededRows(table, rows.added())
+      case TableChange.ChangeRows rows ->
+          hasNeededRows(table, rows.added())
               && hasSameLayout(table)
               && (!rows.isPatch() || table.recipe().isPresent())
               && areUnchanged(rows.touched(), TablePart.WHOLE);

@@ -1,10 +1,10 @@
 package io.stowage.catalog.table;
 
-import com.google.protobuf.UnsafeByteOperations;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.model.table.FileId;

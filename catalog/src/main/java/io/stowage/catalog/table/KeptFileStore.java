@@ -1,15 +1,12 @@
 package io.stowage.catalog.table;
 
-import java.util.Comparator;
-import com.google.common.collect.Iterators;
-import java.util.NavigableMap;
-import io.stowage.catalog.paging.PackedColumns;
-import java.util.function.Predicate;
-import com.google.common.collect.Streams;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.paging.PackedColumns;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.Copyset;
@@ -18,18 +15,21 @@ import io.stowage.model.table.WorkerId;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * The files that have left their tables, but belong to versions that are still kept. They are
- * stored by attempt, and each counts the versions that hold it. An attempt's files arrive {@linkplain
- * UnpackedKeptFiles unpacked}, and later steps compress them and move them out of the heap, as far as
- * that is worth it.
+ * stored by attempt, and each counts the versions that hold it. An attempt's files arrive
+ * {@linkplain UnpackedKeptFiles unpacked}, and later steps compress them and move them out of the
+ * heap, as far as that is worth it.
  *
  * <p>The {@link LiveFileIndex} treats this store as one more table that has files.
  */
@@ -130,7 +130,12 @@ final class KeptFileStore {
             .filter(
                 entry ->
                     entry.value().isEmpty()
-                        || entry.value().asReadOnlyByteBuffer().asCharBuffer().chars().anyMatch(wanted::get)),
+                        || entry
+                            .value()
+                            .asReadOnlyByteBuffer()
+                            .asCharBuffer()
+                            .chars()
+                            .anyMatch(wanted::get)),
         first,
         last,
         holders -> holders.hasAnyOf(numbers));
@@ -157,7 +162,8 @@ final class KeptFileStore {
       Optional<KeptFileGroup> next =
           unpacked
               .smallest()
-              .filter(kept -> kept.files().size() <= FEW_FILES || unpacked.heapBytes() > mostHeapBytes);
+              .filter(
+                  kept -> kept.files().size() <= FEW_FILES || unpacked.heapBytes() > mostHeapBytes);
       if (next.isEmpty()) {
         return;
       }

@@ -1,6 +1,5 @@
 package io.stowage.catalog.table;
 
-import com.google.common.collect.Sets;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
@@ -169,12 +168,19 @@ public final class KeptVersionStore {
     version
         .deletionVectors()
         .byDataFile()
-        .forEach((file, vector) -> dataFiles.computeIfAbsent(vector.attempt(), _ -> new HashMap<>()).put(vector, file));
+        .forEach(
+            (file, vector) ->
+                dataFiles
+                    .computeIfAbsent(vector.attempt(), _ -> new HashMap<>())
+                    .put(vector, file));
     added
         .positions()
         .forEach(
             (attempt, positions) ->
-                liveFiles.kept().hold(liveGroup(attempt), positions, dataFiles.getOrDefault(attempt, Map.of())));
+                liveFiles
+                    .kept()
+                    .hold(
+                        liveGroup(attempt), positions, dataFiles.getOrDefault(attempt, Map.of())));
     pages.put(
         HELD_FILES.and(serial),
         CompressedMessages.pack(

@@ -73,7 +73,8 @@ public final class ManifestPager {
     ManifestPage none = new ManifestPager(0).page(versionSet, version, start);
     return new Opening(
         none.manifest(),
-        Optional.of(new UnlistedFiles(start, none.holdersDigest(), subpartitions(versionSet, version))));
+        Optional.of(
+            new UnlistedFiles(start, none.holdersDigest(), subpartitions(versionSet, version))));
   }
 
   /** As in {@link UnlistedFiles}. */

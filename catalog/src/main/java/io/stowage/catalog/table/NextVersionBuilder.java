@@ -103,7 +103,8 @@ public final class NextVersionBuilder {
             Suppliers.memoize(
                 () ->
                     change instanceof TableChange.Truncate
-                        ? TableExcerpt.forChange(base, base.current().orElseThrow(), change).manifest()
+                        ? TableExcerpt.forChange(base, base.current().orElseThrow(), change)
+                            .manifest()
                         : tables.manifest(key).orElseThrow()),
             () -> tables.pinnedManifest(key, attempt),
             change,

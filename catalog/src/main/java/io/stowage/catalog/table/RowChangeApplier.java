@@ -22,7 +22,8 @@ final class RowChangeApplier {
   static TableManifest changed(TableManifest current, TableChange.ChangeRows change, long version) {
     List<DataFile> files = keptFiles(current, change);
     long deleted = SecondLayoutChanges.rows(current.files()) - SecondLayoutChanges.rows(files);
-    TableManifest kept = withFiles(current, files, current.table().statistics().rows() - deleted, version);
+    TableManifest kept =
+        withFiles(current, files, current.table().statistics().rows() - deleted, version);
     TableManifest next =
         change.added().files().isEmpty()
             ? kept
@@ -60,7 +61,8 @@ final class RowChangeApplier {
 
   /** The table with only some of its rows. */
   private static TableManifest withFiles(
-      TableManifest current, List<DataFile> files, long rows, long version) { Table table = current.table();
+      TableManifest current, List<DataFile> files, long rows, long version) {
+    Table table = current.table();
     List<FieldStatistics> statistics =
         table.statistics().fields().stream()
             .map(field -> field.afterDeleting(rows, table.statistics().rows()))

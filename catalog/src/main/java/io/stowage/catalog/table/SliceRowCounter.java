@@ -1,20 +1,24 @@
 package io.stowage.catalog.table;
 
+import static java.util.Objects.requireNonNull;
+
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.TableStatistics;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import io.stowage.model.layout.Layout;
 import java.util.List;
-import java.util.function.LongFunction;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.stowage.model.layout.Scheme;
-import io.stowage.model.table.TableStatistics;
-import static java.util.Objects.requireNonNull;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
 /** Counts a table's rows from its groups' arrays, without an object or a search for each file. */
 record SliceRowCounter(
-    LongFunction<AttemptFileGroup> groups, DeletionVectorIndex vectors, Optional<Scheme> formerCuts) {
+    LongFunction<AttemptFileGroup> groups,
+    DeletionVectorIndex vectors,
+    Optional<Scheme> formerCuts) {
   /** The statistics of these files, with those of the fields as they are given. */
   TableStatistics count(StoredFileSet files, Layout layout, TableStatistics ofFields) {
     Map<Integer, long[]> sliceRows = new HashMap<>();
@@ -23,7 +27,8 @@ record SliceRowCounter(
     int count = 0;
     for (var ofAttempt : files.positions().entrySet()) {
       AttemptFileGroup group = groups.apply(ofAttempt.getKey());
-      List<long @Nullable []> sums = sumsByEdges.computeIfAbsent(group.edges, _ -> new ArrayList<>());
+      List<long @Nullable []> sums =
+          sumsByEdges.computeIfAbsent(group.edges, _ -> new ArrayList<>());
       BitSet indexes = ofAttempt.getValue();
       for (int i = indexes.nextSetBit(0); i >= 0; i = indexes.nextSetBit(i + 1), count++) {
         int partition = group.firstPartition(i);

@@ -1,8 +1,6 @@
 package io.stowage.catalog.table;
 
 import io.stowage.catalog.job.TableChange;
-import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -10,7 +8,6 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +73,8 @@ record TableExcerpt(TableVersion version, TableManifest manifest) {
   }
 
   /** A layout that covers any file is emptied with its table, and any other keeps what it has. */
-  private static Stream<FileId> decidingOnLayouts(TableVersionSet versionSet, TableVersion version) {
+  private static Stream<FileId> decidingOnLayouts(
+      TableVersionSet versionSet, TableVersion version) {
     return version.layouts().values().stream()
         .flatMap(
             layout -> {

@@ -52,7 +52,7 @@ public final class TableMetadataStore {
   private static final int PAGING_VERSION = 6;
 
   private static final int MOST_HINTED_WORKERS = 100;
- private static final int UNPACKED_SHARE_OF_CAPACITY = 8;
+  private static final int UNPACKED_SHARE_OF_CAPACITY = 8;
 
   private final NavigableMap<String, TableVersionSet> versionSets = new TreeMap<>();
   private final NavigableMap<String, TableVersionSet> privateVersionSets = new TreeMap<>();
@@ -99,7 +99,8 @@ public final class TableMetadataStore {
   }
 
   public HistoryImage historyImage() {
-    return new HistoryImage(historyPages.copy(), liveFiles.kept().notPacked(), liveFiles.holdings().image());
+    return new HistoryImage(
+        historyPages.copy(), liveFiles.kept().notPacked(), liveFiles.holdings().image());
   }
 
   /**
@@ -211,7 +212,10 @@ public final class TableMetadataStore {
 
   /** The different lists of workers that hold the own files of a current or kept version. */
   public List<List<WorkerId>> holderListsOf(TableVersion version) {
-    return TableVersionSet.EMPTY.with(liveFiles.groupsOf(version)).holderLists(version.ownFiles()).toList();
+    return TableVersionSet.EMPTY
+        .with(liveFiles.groupsOf(version))
+        .holderLists(version.ownFiles())
+        .toList();
   }
 
   /** Returns the version of a table that an attempt has pinned, with all its second layouts. */

@@ -1,8 +1,8 @@
 package io.stowage.catalog.table;
 
-import com.google.common.collect.Sets;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;

@@ -1,7 +1,5 @@
 package io.stowage.catalog.table;
 
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.job.TableGoals;
@@ -16,9 +14,11 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.nio.IntBuffer;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -132,7 +132,8 @@ public final class TableVersionSet {
                   positions,
                   (index, workers, from, to) -> {
                     if (!byNumbers.containsKey(IntBuffer.wrap(workers, from, to - from))) {
-                      byNumbers.put(IntBuffer.wrap(Arrays.copyOfRange(workers, from, to)), lists.get(index));
+                      byNumbers.put(
+                          IntBuffer.wrap(Arrays.copyOfRange(workers, from, to)), lists.get(index));
                     }
                   });
             });

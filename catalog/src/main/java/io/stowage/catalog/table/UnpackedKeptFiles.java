@@ -1,17 +1,18 @@
 package io.stowage.catalog.table;
 
-import java.util.Collections;
-import java.util.Comparator;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSortedMap;
 import com.google.common.collect.Multiset;
+import io.stowage.model.layout.Scheme;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import io.stowage.model.layout.Scheme;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
 /**
  * The kept files that are still the very {@link AttemptFileGroup}s that their tables had. Keeping
  * and restoring those moves a reference, whatever their size.

@@ -1,10 +1,5 @@
 package io.stowage.catalog.state;
 
-import java.util.ArrayList;
-import java.util.stream.IntStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.stowage.model.layout.RoutingInterval;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +15,7 @@ import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.schema.PastTableName;
@@ -29,12 +25,16 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The files of kept versions and of backups are live, and are repaired, for exactly as long as
@@ -113,10 +113,14 @@ class KeptVersionsTest {
           IntStream.range(0, 50)
               .mapToObj(i -> CatalogTestDriver.file(job, i, RoutingInterval.ALL, w(0), w(1)))
               .toList();
-      s.commit(job, new TableChange.Replace(CatalogTestDriver.unpartitioned(written.toArray(DataFile[]::new))));
+      s.commit(
+          job,
+          new TableChange.Replace(
+              CatalogTestDriver.unpartitioned(written.toArray(DataFile[]::new))));
       files.add(written.getLast().id());
     }
-    assertThat(catalog.state.image().tableHistory.unpacked().size() == 23).isEqualTo(capacity == 1L << 30);
+    assertThat(catalog.state.image().tableHistory.unpacked().size() == 23)
+        .isEqualTo(capacity == 1L << 30);
     FileId[] all = files.toArray(FileId[]::new);
 
     assertThat(deadAmong(all)).isEmpty();
@@ -127,7 +131,8 @@ class KeptVersionsTest {
     assertThat(catalog.state.image().tableHistory.unpacked()).isEmpty();
   }
 
-  @Test void anOldDeletionVectorFollowsItsFileToANewWorker() {
+  @Test
+  void anOldDeletionVectorFollowsItsFileToANewWorker() {
     FileId oldVector = s.deleteRow("t", w(0), w(1), w(2));
     FileId vector = s.deleteRow("t", w(0), w(1), w(2));
     var search = new CatalogQuery.FindRepairs(100);

@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.model.schema.SchemaCommand;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -27,6 +26,7 @@ import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileSelection;
@@ -205,7 +205,8 @@ class LargeManifestTest {
         new TableChange.ChangeRows(
             nothing, List.of(), List.of(files[0].id()), List.of(), List.of(Privilege.DELETE));
     CatalogTestDriver.RunningJob delete = driver.start("t", "t");
-    return bytesAllocatedBy(() -> assertThat(driver.commit(delete, change)).isInstanceOf(CommitReply.Published.class));
+    return bytesAllocatedBy(
+        () -> assertThat(driver.commit(delete, change)).isInstanceOf(CommitReply.Published.class));
   }
 
   @Test

@@ -1,25 +1,26 @@
 package io.stowage.catalog.state;
 
+import static io.stowage.catalog.client.CatalogTestDriver.w;
+
 import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.request.WorkspaceCommand;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.type.DataType;
-import io.stowage.catalog.client.InMemoryCatalog;
-import java.time.InstantSource;
-import java.util.stream.IntStream;
-import io.stowage.model.layout.Layout;
-import java.util.List;
-import java.lang.management.ManagementFactory;
-import java.util.Optional;
-import io.stowage.model.schema.SchemaCommand;
-import io.stowage.model.layout.Scheme;
-import io.stowage.model.schema.SessionScope;
-import io.stowage.model.layout.Subpartitioning;
-import io.stowage.catalog.job.TableChange;
-import io.stowage.model.layout.TablePartitioning;
-import java.util.concurrent.TimeUnit;
 import io.stowage.model.type.Value;
-import io.stowage.catalog.request.WorkspaceCommand;
-import static io.stowage.catalog.client.CatalogTestDriver.w;
+import java.lang.management.ManagementFactory;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /**
  * Prints the processor time for which single commands hold the catalog, in several rounds: those on
@@ -34,9 +35,12 @@ public final class LongCommandBenchmark {
       new Layout(
           new TablePartitioning.Partitioned(SCHEME, List.of(0), SCHEME),
           List.of(),
-          Optional.of(new Subpartitioning(List.of(0), Subpartitioning.placeholder(1, DataType.BIGINT), "$1", false)));
+          Optional.of(
+              new Subpartitioning(
+                  List.of(0), Subpartitioning.placeholder(1, DataType.BIGINT), "$1", false)));
 
-  private final CatalogTestDriver driver = new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), SLICES);
+  private final CatalogTestDriver driver =
+      new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), SLICES);
 
   private LongCommandBenchmark() {}
 
@@ -50,7 +54,8 @@ public final class LongCommandBenchmark {
   }
 
   private void changeTableOfDays(int days) {
-    driver.commit(driver.start("t"), new TableChange.Create(CatalogTestDriver.contents(BY_DAY, List.of())));
+    driver.commit(
+        driver.start("t"), new TableChange.Create(CatalogTestDriver.contents(BY_DAY, List.of())));
     for (int day = 0; day < days; day++) {
       appendOf(day).run();
     }
@@ -70,17 +75,29 @@ public final class LongCommandBenchmark {
         IntStream.range(0, SLICES)
             .mapToObj(
                 i ->
-                    CatalogTestDriver.file(job, i, SCHEME.interval(i), w(i), w((i + 1) % SLICES), w((i + 7) % SLICES))
+                    CatalogTestDriver.file(
+                            job,
+                            i,
+                            SCHEME.interval(i),
+                            w(i),
+                            w((i + 1) % SLICES),
+                            w((i + 7) % SLICES))
                         .inSubpartition(Optional.of(new Value.Whole(day))))
             .toList();
     var append =
-        new TableChange.Append(driver.table("t").layoutVersion(), BY_DAY, List.of(), CatalogTestDriver.statistics(0, 9), files);
+        new TableChange.Append(
+            driver.table("t").layoutVersion(),
+            BY_DAY,
+            List.of(),
+            CatalogTestDriver.statistics(0, 9),
+            files);
     return () -> driver.commit(job, append);
   }
 
   private void commitTables(int tables) {
     IntStream.range(0, tables).forEach(table -> driver.write("t" + table, w(0), w(1), w(2)));
-    long transaction = driver.catalog.call(new WorkspaceCommand.OpenWorkspace("many", driver.coordinator));
+    long transaction =
+        driver.catalog.call(new WorkspaceCommand.OpenWorkspace("many", driver.coordinator));
     driver.scope = Optional.of(new SessionScope(0, transaction));
     IntStream.range(0, tables).forEach(table -> driver.write("t" + table, w(0), w(1), w(2)));
     time("COMMIT", () -> driver.run(new SchemaCommand.CommitTransaction()));

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.catalogclient;
 
-import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CommitSender;
 import io.stowage.catalog.job.JobAttempt;
@@ -16,6 +15,7 @@ import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
@@ -332,9 +332,14 @@ public final class JobCatalogClient {
 
   /** {@code newcomers} and {@code dependency} are as in {@link JobCatalogCommand.Commit}. */
   public CommitReply commit(
-      long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics jobMetrics, Optional<SubpartitionDependency> dependency) {
+      long attempt,
+      TableChange change,
+      Map<WorkerId, Long> newcomers,
+      JobMetrics jobMetrics,
+      Optional<SubpartitionDependency> dependency) {
     return commits.send(
-        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, newcomers, jobMetrics, dependency));
+        new JobCatalogCommand.Commit(
+            id.orElseThrow(), attempt, change, newcomers, jobMetrics, dependency));
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.model.schema.ObjectNames;
-import io.stowage.coordinator.statement.WriterClaim;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.SnapshotCatalog;
 import io.stowage.catalog.job.JobFailure;
@@ -33,12 +31,14 @@ import io.stowage.coordinator.statement.JobIdentity;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.StatementRows;
+import io.stowage.coordinator.statement.WriterClaim;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.scheduling.SchedulingClass;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.protocol.engine.ExecutionEngine;
@@ -82,7 +82,7 @@ final class JobLifecycle {
   private final RetryBackoff lateCopies =
       new RetryBackoff(Duration.ofMillis(200), Duration.ofSeconds(1), Duration.ofSeconds(2));
   private Optional<WriterQueue.Place> place = Optional.empty();
- private boolean patchesAgain;
+  private boolean patchesAgain;
   private int conflicts;
 
   /** Leaves the current attempt's place and memory to other jobs. */
@@ -146,7 +146,8 @@ final class JobLifecycle {
       return fail(e);
     } finally {
       place.ifPresent(WriterQueue.Place::leave);
-      if (!delivering) { stopWatching();
+      if (!delivering) {
+        stopWatching();
       }
     }
   }
@@ -278,20 +279,26 @@ final class JobLifecycle {
   }
 
   /**
-   * Takes a place among the target's writers. Empty if the job need not wait, and so keeps its plan.
-   * A job that others may be waiting for, in the catalog or for its pool, never waits here, and a transaction's or a
-   * temporary table has no other writers.
+   * Takes a place among the target's writers. Empty if the job need not wait, and so keeps its
+   * plan. A job that others may be waiting for, in the catalog or for its pool, never waits here,
+   * and a transaction's or a temporary table has no other writers.
    */
   private Optional<AttemptOutcome> awaitWriters(WriterClaim claim, AdmissionQueue.Ticket ticket) {
-    if (place.isPresent() || jobClient.mayBeAwaited() || (jobClient.hasBegun() && ticket.pool().limitsJobs())
+    if (place.isPresent()
+        || jobClient.mayBeAwaited()
+        || (jobClient.hasBegun() && ticket.pool().limitsJobs())
         || jobClient.isSuspect()
         || request.jobSettings().scope().transaction() != 0
         || ObjectNames.isTemporary(claim.target().name())) {
       return Optional.empty();
     }
     WriterQueue.Place own =
-        context.writers().join(
-                jobClient.wantsReceipt() ? new WriterClaim(claim.target(), PinnedInputs.Selector.ALL) : claim);
+        context
+            .writers()
+            .join(
+                jobClient.wantsReceipt()
+                    ? new WriterClaim(claim.target(), PinnedInputs.Selector.ALL)
+                    : claim);
     place = Optional.of(own);
     if (!own.hasRivals(context.catalog())) {
       return Optional.empty();
@@ -309,7 +316,8 @@ final class JobLifecycle {
     return Optional.of(new AttemptOutcome.Requeued());
   }
 
-  private void leaveToOthers(AdmissionQueue.Ticket ticket, MemoryAdmissionController.MemoryClaim memory) {
+  private void leaveToOthers(
+      AdmissionQueue.Ticket ticket, MemoryAdmissionController.MemoryClaim memory) {
     memory.close();
     leavePlaceToOthers(ticket);
   }

@@ -79,7 +79,10 @@ record OutputCommitter(
               context.clusterView().topology());
       TableChange confirmed = change.withFiles(answered.files());
       switch (jobClient.commit(
-          attemptContext.attempt(), confirmed, answered.incarnations(), finalMetrics(answer),
+          attemptContext.attempt(),
+          confirmed,
+          answered.incarnations(),
+          finalMetrics(answer),
           // A receipt names one state of the target as both read and replaced.
           attemptContext.dependency().filter(_ -> !jobClient.wantsReceipt()))) {
         case CommitReply.Published(JobRecord job) -> {

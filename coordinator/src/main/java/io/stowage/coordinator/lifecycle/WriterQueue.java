@@ -1,24 +1,23 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
-import java.util.Collections;
-import java.util.concurrent.CountDownLatch;
-import java.time.Duration;
+import io.stowage.coordinator.statement.WriterClaim;
 import io.stowage.model.table.FileSelection;
-import java.util.Iterator;
+import io.stowage.model.type.Value;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
-import com.google.common.collect.ListMultimap;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
-import io.stowage.model.type.Value;
-import io.stowage.coordinator.statement.WriterClaim;
+import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Lines up one coordinator's jobs that would make each other run again: those that depend on the
  * same subpartitions of one table. It only saves work. The catalog finds every conflict anyway,

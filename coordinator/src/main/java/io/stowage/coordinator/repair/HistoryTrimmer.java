@@ -55,9 +55,7 @@ public final class HistoryTrimmer {
     if (expired > 0) {
       status = catalog.call(new CatalogQuery.ReadHistoryStatus());
     }
-    if (expired > 0
-        || evictor.freeCatalog(status) > 0
-        || freeDisks(status) > 0) {
+    if (expired > 0 || evictor.freeCatalog(status) > 0 || freeDisks(status) > 0) {
       return Duration.ZERO;
     }
     if (++pauses % PAUSES_PER_PERIOD == 0 && tryStartPeriod()) {

@@ -1,9 +1,9 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
@@ -90,7 +90,7 @@ public final class AttemptContext implements AutoCloseable {
   private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
   private Optional<PinnedInputs> pinnedInputs = Optional.empty();
   private Optional<SubpartitionDependency> dependency = Optional.empty();
- private Optional<ExternalSink> sink = Optional.empty();
+  private Optional<ExternalSink> sink = Optional.empty();
   private List<WrittenObject> writtenOutside = List.of();
 
   public AttemptContext(

@@ -1,14 +1,18 @@
 package io.stowage.coordinator.statement;
 
-import java.util.Optional;
-import io.stowage.sql.statement.SqlStatement;
 import io.stowage.model.table.Table;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.Optional;
+
 /** Says how an INSERT that checks its target's keys gets along with other writers. */
 final class KeyedInsertRule {
   private KeyedInsertRule() {}
 
   static PlannedStatement applyTo(
-      PlannedStatement planned, SqlStatement.Insert insert, PlanningSnapshot snapshot, JobIdentity job) {
+      PlannedStatement planned,
+      SqlStatement.Insert insert,
+      PlanningSnapshot snapshot,
+      JobIdentity job) {
     Table target = snapshot.tables().get(insert.table());
     if (target.declaredKeys().isEmpty()) {
       return planned;
@@ -20,7 +24,8 @@ final class KeyedInsertRule {
         planned.readWriteSet(),
         planned.demand(),
         planned.files(),
-        Optional.of(new WriterClaim(target, planned.files())).filter(_ -> !isLocal || job.hasBegun()),
+        Optional.of(new WriterClaim(target, planned.files()))
+            .filter(_ -> !isLocal || job.hasBegun()),
         context -> {
           AttemptResult result = planned.body().run(context);
           context.noteDependency(

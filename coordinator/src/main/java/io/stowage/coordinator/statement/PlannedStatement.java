@@ -14,8 +14,13 @@ import java.util.Optional;
  * @param claim present if it should wait for other writers of its target, rather than race them
  */
 public record PlannedStatement(
-    JobReadWriteSet readWriteSet, JobDemand demand, PinnedInputs.Selector files, Optional<WriterClaim> claim, Body body) {
-  PlannedStatement(JobReadWriteSet readWriteSet, JobDemand demand, PinnedInputs.Selector files, Body body) {
+    JobReadWriteSet readWriteSet,
+    JobDemand demand,
+    PinnedInputs.Selector files,
+    Optional<WriterClaim> claim,
+    Body body) {
+  PlannedStatement(
+      JobReadWriteSet readWriteSet, JobDemand demand, PinnedInputs.Selector files, Body body) {
     this(readWriteSet, demand, files, Optional.empty(), body);
   }
 
@@ -35,15 +40,19 @@ public record PlannedStatement(
 
   /** The same, with Begin verifying the views that the plan was made from. */
   public PlannedStatement through(List<View> views) {
-    return new PlannedStatement(readWriteSet.through(views), demand, files, claim, body); }
+    return new PlannedStatement(readWriteSet.through(views), demand, files, claim, body);
+  }
 
- /** The same, for a result that tells of these places, whether or not any task scans them. */
+  /** The same, for a result that tells of these places, whether or not any task scans them. */
   public PlannedStatement readingOutside(List<String> sources) {
     return sources.isEmpty() || isProvisional()
         ? this
         : new PlannedStatement(
             readWriteSet,
-            demand, files, claim, attemptContext -> {
+            demand,
+            files,
+            claim,
+            attemptContext -> {
               attemptContext.noteOutsideSources(sources);
               return body.run(attemptContext);
             });

@@ -1,9 +1,8 @@
 package io.stowage.coordinator.statement;
 
-import java.util.stream.Stream;
-import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.SubpartitionDependency;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobDemand;
@@ -25,6 +24,7 @@ import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Plans ALTER TABLE ... DROP SUBPARTITION and REPLACE SUBPARTITION. One commit drops the files that
@@ -54,9 +54,15 @@ record ReplaceSubpartitionPlanner(
             table.name(), insert.map(plan -> plan.checked().assumptions()).orElse(List.of()));
     var dependencies = new TargetDependencies(snapshot, table);
     boolean readsOthers =
-        statement.newRows().filter(rows -> !dependencies.readsOnlyOwnSubpartitions(rows)).isPresent();
+        statement
+            .newRows()
+            .filter(rows -> !dependencies.readsOnlyOwnSubpartitions(rows))
+            .isPresent();
     PinnedInputs.Selector files =
-        filesOf(named, newRows.map(snapshot::filesScannedBy).orElse(ScannedFileSelector.NO_SCANS), readsOthers);
+        filesOf(
+            named,
+            newRows.map(snapshot::filesScannedBy).orElse(ScannedFileSelector.NO_SCANS),
+            readsOthers);
     return new PlannedStatement(
         new JobReadWriteSet(
             assumptions,
@@ -67,10 +73,13 @@ record ReplaceSubpartitionPlanner(
         insert
             .map(plan -> JobDemand.of(plan.checked().plan(), snapshot.cluster().workers()))
             .orElse(JobDemand.NONE),
-        files, Optional.of(new WriterClaim(table, files)),
+        files,
+        Optional.of(new WriterClaim(table, files)),
         context -> {
           context.noteDependency(
-              !readsOthers && (subpartitioning.type().isInteger() || subpartitioning.type().isDateOrTime())
+              !readsOthers
+                      && (subpartitioning.type().isInteger()
+                          || subpartitioning.type().isDateOrTime())
                   ? Optional.of(SubpartitionDependency.only(List.of(named.value().value())))
                   : dependencies.ofSelected(files, context));
           return run(named, insert, context);
@@ -78,7 +87,8 @@ record ReplaceSubpartitionPlanner(
   }
 
   /** Of the target, the files that are dropped and any others that the query needs. */
-  private PinnedInputs.Selector filesOf(NamedSubpartition named, ScannedFileSelector scanned, boolean readsOthers) {
+  private PinnedInputs.Selector filesOf(
+      NamedSubpartition named, ScannedFileSelector scanned, boolean readsOthers) {
     return (table, subpartitions) -> {
       FileSelection read = scanned.select(table, subpartitions);
       if (!table.name().equals(statement.table())) {
@@ -88,10 +98,15 @@ record ReplaceSubpartitionPlanner(
           subpartitions
               .filter(
                   all -> !table.layout().subpartitioning().orElseThrow().mayBeStale(all.stream()))
-              .map(all -> Stream.concat(all.stream().filter(named::names), Stream.of(named.value().value())))
- .map(values -> FileSelection.of(values.toList()))
+              .map(
+                  all ->
+                      Stream.concat(
+                          all.stream().filter(named::names), Stream.of(named.value().value())))
+              .map(values -> FileSelection.of(values.toList()))
               .orElse(FileSelection.ALL);
-      return readsOthers && scanned.scansOf(table).findAny().isPresent() ? dropped.or(read) : dropped;
+      return readsOthers && scanned.scansOf(table).findAny().isPresent()
+          ? dropped.or(read)
+          : dropped;
     };
   }
 

@@ -1,11 +1,11 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobDemand;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
 import io.stowage.coordinator.taskplanning.SubpartitionPruning;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.DataFile;
@@ -75,7 +75,8 @@ final class RowChangePlanner {
         new JobReadWriteSet(
             snapshot.pinning(statement.table(), checked().assumptions()), statement.writes()),
         JobDemand.of(checked().plan(), snapshot.cluster().workers()),
-        files(), Optional.of(new WriterClaim(snapshot.tables().get(statement.table()), files())),
+        files(),
+        Optional.of(new WriterClaim(snapshot.tables().get(statement.table()), files())),
         context -> run(context, answer));
   }
 
@@ -112,7 +113,7 @@ final class RowChangePlanner {
             uniqueKeys(table, keptRows, written),
             statement.syntax().privileges());
     context.noteDependency(new TargetDependencies(snapshot, table).ofSelected(files(), context));
- boolean changesNothing = change.files().isEmpty() && change.dropped().isEmpty();
+    boolean changesNothing = change.files().isEmpty() && change.dropped().isEmpty();
     return new AttemptResult(
         changesNothing ? Optional.empty() : Optional.of(change), answer.apply(context));
   }

@@ -19,7 +19,8 @@ record StoredValueGuard(Catalog catalog, UserIdentity user, Table table) {
     return new PlannedStatement(
         planned.readWriteSet(),
         planned.demand(),
-        planned.files(), planned.claim(),
+        planned.files(),
+        planned.claim(),
         attempt -> {
           try {
             return planned.body().run(attempt);

@@ -1,19 +1,20 @@
 package io.stowage.coordinator.statement;
 
-import java.util.stream.Collectors;
+import io.stowage.catalog.job.SubpartitionDependency;
+import io.stowage.coordinator.catalogclient.PinnedInputs;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableConstraint;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import io.stowage.coordinator.catalogclient.PinnedInputs;
 import java.util.Set;
-import io.stowage.sql.statement.SqlStatement;
-import io.stowage.catalog.job.SubpartitionDependency;
-import io.stowage.model.layout.Subpartitioning;
-import io.stowage.model.table.Table;
-import io.stowage.model.table.TableConstraint;
-import io.stowage.model.type.Value;
+import java.util.stream.Collectors;
+
 /** Works out the subpartitions of its target on which a statement's change depends. */
 record TargetDependencies(PlanningSnapshot snapshot, Table target) {
   /** They go into the catalog's log. */
@@ -23,17 +24,22 @@ record TargetDependencies(PlanningSnapshot snapshot, Table target) {
   Optional<SubpartitionDependency> ofSelected(PinnedInputs.Selector files, AttemptContext context) {
     Optional<List<Value>> all = context.pinnedInputs().subpartitionsOf(target.name());
     return all.filter(values -> values.size() <= MOST_VALUES)
-        .flatMap(_ -> files.select(context.pinnedInputs().table(target.name()), all).subpartitions())
+        .flatMap(
+            _ -> files.select(context.pinnedInputs().table(target.name()), all).subpartitions())
         .map(
             selected ->
                 SubpartitionDependency.allBut(
-                    all.orElseThrow().stream().filter(value -> !selected.contains(value)).toList()));
+                    all.orElseThrow().stream()
+                        .filter(value -> !selected.contains(value))
+                        .toList()));
   }
 
   /** Those that an INSERT has written, if it {@link #readsOnlyOwnSubpartitions}. */
   Optional<SubpartitionDependency> ofWritten(List<DataFile> files, AttemptContext context) {
     Set<Value> written =
-        files.stream().flatMap(file -> file.subpartition().stream()).collect(Collectors.toCollection(LinkedHashSet::new));
+        files.stream()
+            .flatMap(file -> file.subpartition().stream())
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     return context
         .pinnedInputs()
         .subpartitionsOf(target.name())
@@ -57,7 +63,8 @@ record TargetDependencies(PlanningSnapshot snapshot, Table target) {
   }
 
   private boolean decides(TableConstraint key, Subpartitioning by) {
-    List<Integer> compared = key.keys().stream().flatMap(term -> key.fieldOf(term).stream()).toList();
+    List<Integer> compared =
+        key.keys().stream().flatMap(term -> key.fieldOf(term).stream()).toList();
     return by.fields().stream()
         .allMatch(
             field -> compared.contains(field) && hasOneSpelling(target.fields().get(field).type()));

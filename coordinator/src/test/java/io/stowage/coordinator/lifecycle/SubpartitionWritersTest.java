@@ -1,18 +1,21 @@
 package io.stowage.coordinator.lifecycle;
 
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import io.stowage.catalog.request.JobCatalogCommand;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.request.JobCatalogCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** When two writers of one table with subpartitions make each other run again, or wait. */
 class SubpartitionWritersTest extends InMemoryClusterTestBase {
   private void makeDays(String key) {
     client.run(
-        "CREATE OR REPLACE TABLE t (day int, k int, v int %s) PARTITIONED BY HASH (k) SUBPARTITIONED BY (day)".formatted(key));
+        "CREATE OR REPLACE TABLE t (day int, k int, v int %s) PARTITIONED BY HASH (k) SUBPARTITIONED BY (day)"
+            .formatted(key));
     client.run("INSERT INTO t SELECT i % 3, i, 0 FROM generate_series(1, 30) g(i)");
   }
 
@@ -43,7 +46,8 @@ class SubpartitionWritersTest extends InMemoryClusterTestBase {
 
     client.run("SET job_key = 'own'; " + sql);
 
-    assertThat(other.run("SELECT retries FROM system.jobs WHERE job_key = 'own'")).isEqualTo(retries);
+    assertThat(other.run("SELECT retries FROM system.jobs WHERE job_key = 'own'"))
+        .isEqualTo(retries);
     assertThat(other.run("SELECT count(*), sum(v) FROM t")).isEqualTo(countAndSum);
   }
 
@@ -53,7 +57,9 @@ class SubpartitionWritersTest extends InMemoryClusterTestBase {
         "CREATE TABLE t PARTITIONED BY HASH (k) SUBPARTITIONED BY (day) AS SELECT i AS k, max(i % 3) AS day, 0 AS v FROM generate_series(1, 30) g(i) GROUP BY i");
     assertThat(cluster.manifest("t").table().uniqueKeys()).isNotEmpty();
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run("INSERT INTO t VALUES (1, 2, 0)"));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> other.run("INSERT INTO t VALUES (1, 2, 0)"));
 
     client.run("UPDATE t SET v = 1 WHERE day = 1");
 
@@ -75,7 +81,10 @@ class SubpartitionWritersTest extends InMemoryClusterTestBase {
               }
               cluster.connect().run("UPDATE t SET v = 100 WHERE day = 2");
               InMemoryTestCluster.eventually(
-                  () -> watcher.run("SELECT count(*) FROM system.jobs WHERE state = 'queued'").equals("3"));
+                  () ->
+                      watcher
+                          .run("SELECT count(*) FROM system.jobs WHERE state = 'queued'")
+                          .equals("3"));
             });
 
     client.run("UPDATE t SET v = v + 1 WHERE day = 1");

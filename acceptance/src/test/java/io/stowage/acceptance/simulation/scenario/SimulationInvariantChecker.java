@@ -1,6 +1,5 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import java.util.TreeMap;
 import com.google.common.base.Suppliers;
 import com.google.common.hash.Hashing;
 import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
@@ -33,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -266,7 +266,12 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
                     .peek(new CatalogQuery.ReadNextManifestPage(files.first()))
                     .ifPresent(page -> inputs.put(table, page.manifest())));
     return new BeginReply.Begun(
-        reply.attempt(), inputs, reply.target(), reply.topologyVersion(), reply.maxTempBytes(), Map.of());
+        reply.attempt(),
+        inputs,
+        reply.target(),
+        reply.topologyVersion(),
+        reply.maxTempBytes(),
+        Map.of());
   }
 
   private void tookOver(JobRecord job) {

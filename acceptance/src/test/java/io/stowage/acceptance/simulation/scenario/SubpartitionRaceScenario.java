@@ -1,26 +1,27 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import io.stowage.model.access.BuiltInUsers;
-import java.time.Duration;
-import java.util.function.Function;
-import java.util.concurrent.Future;
-import java.util.List;
-import com.google.common.collect.Lists;
-import java.util.stream.LongStream;
-import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Collections2;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
-import java.util.Optional;
-import io.stowage.optimizer.PlannerMode;
-import java.util.function.Predicate;
-import java.util.Set;
+import io.stowage.acceptance.simulation.SimulationResult;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
-import io.stowage.acceptance.simulation.SimulationResult;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
+import io.stowage.optimizer.PlannerMode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
+
 /**
  * Runs one seed in which clients race to change the same and different days of one table, with or
  * without a key. The versions in its history must be what their statements make one after another.
@@ -53,8 +54,16 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
     Run(SimulationEventLoop simulation) {
       this.simulation = simulation;
       cluster = new SimulatedCluster(simulation);
-      client = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
-      key = simulation.anyOf(List.of(Optional.empty(), Optional.empty(), Optional.of("day, k"), Optional.of("day, k"), Optional.of("k")));
+      client =
+          new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
+      key =
+          simulation.anyOf(
+              List.of(
+                  Optional.empty(),
+                  Optional.empty(),
+                  Optional.of("day, k"),
+                  Optional.of("day, k"),
+                  Optional.of("k")));
     }
 
     void run() {
@@ -62,7 +71,8 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
       var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
       cluster.coordinators.forEach(cluster::startCoordinator);
       cluster.hosts.forEach(cluster::startWorker);
-      SimulationScenario.finish(simulation, List.of(SimulationScenario.start(process, this::prepare)));
+      SimulationScenario.finish(
+          simulation, List.of(SimulationScenario.start(process, this::prepare)));
       Future<?> races = SimulationScenario.start(process, () -> race(process));
       new SimulatedFaultInjector(simulation, cluster).start();
       simulation.runUntil(races::isDone, LONGEST_FAULT_PHASE);
@@ -76,7 +86,7 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
           "CREATE TABLE t (day bigint, k bigint, v bigint%s) PARTITIONED BY HASH (k) PARTITIONS 2 SUBPARTITIONED BY (day)"
               .formatted(key.map(", PRIMARY KEY (%s)"::formatted).orElse("")));
       client.insist("ALTER TABLE t SET RETENTION '7 days'");
- client.insist("INSERT INTO t SELECT k % 3, k, k FROM generate_series(1, 18) g(k)");
+      client.insist("INSERT INTO t SELECT k % 3, k, k FROM generate_series(1, 18) g(k)");
       verifiedVersion = versionsFrom(0).getLast();
     }
 
@@ -119,11 +129,21 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
                   rows -> {
                     long most = of(rows, other).mapToLong(Row::v).max().orElse(0);
                     return rows.stream()
-                        .map(row -> row.day == day ? new Row(day, row.k, (row.v + most) % MODULUS) : row);
+                        .map(
+                            row ->
+                                row.day == day
+                                    ? new Row(day, row.k, (row.v + most) % MODULUS)
+                                    : row);
                   }),
               new Change(
                   "UPDATE t SET day = %d WHERE day = %d AND k %% 2 = 0".formatted(other, day),
-                  rows -> rows.stream().map(row -> row.day == day && row.k % 2 == 0 ? new Row(other, row.k, row.v) : row)),
+                  rows ->
+                      rows.stream()
+                          .map(
+                              row ->
+                                  row.day == day && row.k % 2 == 0
+                                      ? new Row(other, row.k, row.v)
+                                      : row)),
               new Change(
                   "DELETE FROM t WHERE day = %d AND k %% 2 = 1".formatted(day),
                   rows -> rows.stream().filter(row -> row.day != day || row.k % 2 == 0)),
@@ -131,7 +151,9 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
                   replace + "SELECT %d, %d, %d".formatted(day, k, c),
                   rows -> Stream.concat(without(rows, day), Stream.of(new Row(day, k, c)))),
               new Change(
-                  replace + "SELECT %d, k + %d, v FROM t WHERE day = %d".formatted(day, c * 10_000, other),
+                  replace
+                      + "SELECT %d, k + %d, v FROM t WHERE day = %d"
+                          .formatted(day, c * 10_000, other),
                   rows ->
                       Stream.concat(
                           without(rows, day),
@@ -147,7 +169,13 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
     private static Change update(String condition, Predicate<Row> test, long c) {
       return new Change(
           "UPDATE t SET v = (3 * v + %d) %% %d WHERE %s".formatted(c, MODULUS, condition),
-          rows -> rows.stream().map(row -> test.test(row) ? new Row(row.day, row.k, (3 * row.v + c) % MODULUS) : row));
+          rows ->
+              rows.stream()
+                  .map(
+                      row ->
+                          test.test(row)
+                              ? new Row(row.day, row.k, (3 * row.v + c) % MODULUS)
+                              : row));
     }
 
     private static Change insert(Row row) {
@@ -184,14 +212,22 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
 
     private boolean keepsKey(Multiset<Row> rows) {
       return key.isEmpty()
-          || rows.stream().map(row -> new Row(key.get().equals("k") ? 0 : row.day, row.k, 0)).distinct().count()
+          || rows.stream()
+                  .map(row -> new Row(key.get().equals("k") ? 0 : row.day, row.k, 0))
+                  .distinct()
+                  .count()
               == rows.size();
     }
 
     private static List<Multiset<Row>> serially(Multiset<Row> first, List<Change> order) {
       List<Multiset<Row>> states = new ArrayList<>(List.of(first));
       for (Change change : order) {
-        addIfNew(states, change.effect().apply(states.getLast()).collect(ImmutableMultiset.toImmutableMultiset()));
+        addIfNew(
+            states,
+            change
+                .effect()
+                .apply(states.getLast())
+                .collect(ImmutableMultiset.toImmutableMultiset()));
       }
       return states;
     }
@@ -205,7 +241,8 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
     private List<Long> versionsFrom(long first) throws InterruptedException {
       return Lists.transform(
           insistOnRows(
-              "SELECT version FROM system.table_history WHERE name = 't' AND version >= %d ORDER BY 1".formatted(first)),
+              "SELECT version FROM system.table_history WHERE name = 't' AND version >= %d ORDER BY 1"
+                  .formatted(first)),
           List::getFirst);
     }
 

@@ -130,7 +130,7 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   @Override
   public CompletableFuture<Optional<TaskFault>> copy(
       List<DataFile> wanted, WorkerId to, TransferPriority priority) {
-    wanted.forEach(file -> place(file, List.of(to)));
+    wanted.forEach(file -> Objects.requireNonNull(peers.get(to)).files.add(file.id()));
     return CompletableFuture.completedFuture(Optional.empty());
   }
 

@@ -1,5 +1,7 @@
 package io.stowage.bench.controlplane;
 
+import io.stowage.model.layout.GroupWidthPolicy;
+import java.util.function.IntToLongFunction;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
@@ -43,12 +45,11 @@ import picocli.CommandLine.Spec;
         "Runs nights that replace their outputs, on a real coordinator and catalog that hold many large tables. The workers are stand-ins, so no answer is checked.",
     showDefaultValues = true)
 public final class CatalogNightsCommand implements Callable<Integer> {
-  private static final long SLICE_BYTES = 128 << 20;
-  private static final long DAY_FILE_BYTES = 8 << 20;
+  private static final long DAY_FILE_BYTES = 1_500_000;
 
-  /** Of groups of tables, in turn. Their mean is 21. */
-  private static final List<Integer> WIDTHS =
-      List.of(4, 16, 4, 64, 4, 16, 4, 16, 4, 16, 4, 64, 4, 16, 4, 16, 4, 16, 4, 128);
+  /** The gigabytes of each table, for groups of tables in turn. Their mean is 3.4. */
+  private static final List<Double> SIZES =
+      List.of(.25, 1., .25, 4., .25, 1., .25, 16., .25, 1., .25, 4., .25, 1., .25, 32., .25, 1., .25, 4.);
 
   /** One job in so many reads a day of a table of days. */
   private static final int JOBS_PER_READ_OF_A_DAY = 20;
@@ -67,13 +68,13 @@ public final class CatalogNightsCommand implements Callable<Integer> {
   @Option(
       names = "--tables",
       paramLabel = "N",
-      description = "Stored tables, of 2.8 GB on average.")
+      description = "Stored tables, of 3.4 GB on average.")
   int tables = 20_000;
 
   @Option(
       names = "--tables-of-days",
       paramLabel = "N",
-      description = "Further ones, with a file of 8 MB for each day and worker.")
+      description = "Further ones, with a file of 1.5 MB for each day and worker.")
   int tablesOfDays = 3;
 
   @Option(names = "--days", paramLabel = "N", description = "Subpartitions of each of those.")
@@ -119,7 +120,7 @@ public final class CatalogNightsCommand implements Callable<Integer> {
         // The first write fixes the placement.
         system.submit("CREATE TABLE first AS SELECT 1 AS id");
         Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf("catalog"));
-        load(new StoredTableLoader(catalog, workers));
+        load(new StoredTableLoader(catalog, workers), catalog.topology().groupWidths());
         figures = measure(cluster, catalog, system);
         figures.add("restart_s", secondsToRestart(cluster, catalog));
       }
@@ -131,9 +132,9 @@ public final class CatalogNightsCommand implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  private void load(StoredTableLoader loader) {
-    int widest = Integer.highestOneBit(Math.max(1, standIns.workers / 2));
-    loader.load(tables, group -> Math.min(widest, WIDTHS.get(group % WIDTHS.size())), SLICE_BYTES);
+  private void load(StoredTableLoader loader, GroupWidthPolicy widths) {
+    IntToLongFunction bytes = group -> Math.round(SIZES.get(group % SIZES.size()) * 1e9);
+    loader.load(tables, bytes, group -> widths.widthFor((double) bytes.applyAsLong(group)));
     IntStream.range(0, tablesOfDays)
         .parallel()
         .forEach(table -> loader.loadDays("days_" + table, days, DAY_FILE_BYTES));

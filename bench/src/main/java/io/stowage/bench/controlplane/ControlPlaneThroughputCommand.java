@@ -39,7 +39,7 @@ import picocli.CommandLine.Spec;
 public final class ControlPlaneThroughputCommand implements Callable<Integer> {
   private static final int ROWS_PER_PARTITION = 100;
   private static final int FILES_PER_STORED_TABLE = 1024;
-  private static final long BYTES_PER_STORED_FILE = 2 << 20;
+  private static final long BYTES_PER_STORED_TABLE = 2L << 30;
   private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
   private static final String ROW = "%12s %8s %8s %8s %18s %14s %15s%n";
 
@@ -100,7 +100,7 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
         createTables(cluster);
         Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf("catalog"));
         new StoredTableLoader(catalog, stubWorkers)
-            .load(tables, _ -> FILES_PER_STORED_TABLE, BYTES_PER_STORED_FILE);
+            .load(tables, _ -> BYTES_PER_STORED_TABLE, _ -> FILES_PER_STORED_TABLE);
         for (int count : coordinators) {
           cluster.grow(options(count));
           measure(cluster, out);

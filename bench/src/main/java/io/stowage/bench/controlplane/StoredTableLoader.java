@@ -1,5 +1,6 @@
 package io.stowage.bench.controlplane;
 
+import java.util.function.IntToLongFunction;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -61,11 +62,13 @@ final class StoredTableLoader {
   /**
    * Makes the tables {@code stored_0} and so on, with one file in each slice.
    *
-   * @param widths gives a power of two for each group of tables, by its number
+   * @param bytes gives the size of each table in a group of them, by its number
+   * @param widths gives that group's
    */
-  void load(int tables, IntUnaryOperator widths, long fileBytes) {
+  void load(int tables, IntToLongFunction bytes, IntUnaryOperator widths) {
     for (int first = 0; first < tables; first += TABLES_PER_GROUP) {
       int width = widths.applyAsInt(first / TABLES_PER_GROUP);
+ long fileBytes = bytes.applyAsLong(first / TABLES_PER_GROUP) / width;
       Scheme slices =
           Scheme.hash(List.of(DataType.BIGINT), width)
               .in(GroupCopysetChooser.create(topology, first + 1L, width));

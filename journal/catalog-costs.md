@@ -19,6 +19,11 @@ No index by block was needed: an attempt without a wanted day is skipped, and on
 A coordinator shares lists by version, selection and a digest of the holders. A counter of changes would have been simpler, but it would have had to be stored to mean the same on the next leader.
 A list whose holders changed between its pages is not shared. Lists are shared whole and not by attempt, so after each INSERT the first job that reads a whole table fetches it again.
 
+| Stand-ins, a busy machine, one run each | 30 days | 1,095 days |
+|---|---|---|
+| Before | 0.29 s | 8.6 s |
+| After | 0.14 s | 0.08 s, on warmer nodes |
+
 ## The sweep for garbage
 **The problem.** Once 20 tables had been replaced, an idle catalog took 2.7 cores instead of 0.08. Workers showed it 12,500 files a second for ever, and judging a kept file unpacked all 600 files of its attempt.
 
@@ -31,6 +36,43 @@ A list whose holders changed between its pages is not shared. Lists are shared w
 
 The catalog keeps the sums as holders change, and its tests compare them with the live files after every command. A worker compares them with a listing, and shows only the buckets that differ, no faster than before.
 A digest deletes nothing, so a wrong one costs only time or disk. A bucket that differs for good, as while collection is suspended, is shown again in every pass.
+
+With both this and the references below, the idle catalog took 0.08 cores after the first night and 0.03 after the second. The digests were not measured alone.
+
+## Writers of different days
+**The problem.** 32 clients that each replaced their own day needed 21 attempts for each job, and published 2.3 a second. Any change of the table's rows was a conflict, and all losers ran again together.
+
+A commit now names the subpartitions on which it depends, and the catalog compares the pinned version's files with the current ones. A condition cannot be sent, so the coordinator sends the days that it knows to fail the condition.
+A day that appears meanwhile is thus a conflict, which is what `day >= 5` needs. REPLACE SUBPARTITION, and an INSERT whose keys include the day, name their own days instead, so a backfill of new days has no conflict.
+
+The keys that an UPDATE infers for its table were inferred for the pinned rows. A commit over other writers' changes therefore keeps none, unless it only deletes. A night's jobs keep the old rule, since a receipt names one state as read and replaced.
+
+| Where writers queue | Against |
+|---|---|
+| In the catalog, at Begin | Stored intents, and polling through the log |
+| Only after a lost race | Each job still runs twice |
+| **In each coordinator, before Begin** | Jobs of several coordinators still race, but only one from each |
+
+The queue decides nothing about correctness, so a wait may simply end after five minutes. A job keeps its place through its attempts, and never joins once others may be waiting for it in the catalog, which would be a deadlock.
+The backfill now takes 1.0 attempts, at 79 jobs a second against 9 for one client. `SubpartitionRaceScenario` requires the versions in the history to be those of a serial order.
+Its first version failed every seed, since the simulation evicts any history that has no retention.
+
+## Commands that hold up the others
+**The problem.** DROP and TRUNCATE compressed the record of every file into the history, UNDROP and RESTORE unpacked them, and TRUNCATE also built the whole manifest.
+
+Moving a table in several commands was rejected: garbage collection, repair, quotas and snapshots would each meet one that is half moved. The history instead takes the table's own immutable lists by reference.
+Packing them is then only a change of representation, a few thousand files after each command, and only while they take over an eighth of the catalog's room. TRUNCATE works on an excerpt, and an expiry ends about 25,000 files at a time.
+
+`LongCommandBenchmark 1095 6000` gave these milliseconds of processor time, in its third round and under a profiler, for 657,000 files:
+
+| DROP | UNDROP | TRUNCATE | PURGE, with 1,095 kept versions | INSERT of a day | COMMIT of 6,000 tables |
+|---|---|---|---|---|---|
+| 9 | 8 | 15 | 137 | 13 | 3,700 |
+
+**What still follows a size.**
+- A COMMIT costs about 0.6 ms for each table, spread thinly over the history's pages. Putting off the history would leave 28% of it, so it needs another design.
+- RESTORE reads each file's holders, a purge takes each file out of the workers' counts, and a small commit adds up the rows of all files. These are loops over arrays.
+- After each commit, the searches for repairs and for compactions examine the whole table again, though without the lock.
 
 ## Conditions on system tables
 The simplifier went through the whole condition for each row, so an IN list cost its length times the rows. Rows now pass the workers' compiled filter, in batches that double, so that a LIMIT still reads few.

@@ -1,7 +1,5 @@
 package io.stowage.bench.controlplane;
 
-import io.stowage.model.layout.GroupWidthPolicy;
-import java.util.function.IntToLongFunction;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.base.Stopwatch;
 import com.google.common.collect.ImmutableMap;
@@ -14,6 +12,7 @@ import io.stowage.bench.systems.TemporaryClusterOptions;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.layout.GroupWidthPolicy;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.io.IOException;
@@ -30,6 +29,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -49,7 +49,9 @@ public final class CatalogNightsCommand implements Callable<Integer> {
 
   /** The gigabytes of each table, for groups of tables in turn. Their mean is 3.4. */
   private static final List<Double> SIZES =
-      List.of(.25, 1., .25, 4., .25, 1., .25, 16., .25, 1., .25, 4., .25, 1., .25, 32., .25, 1., .25, 4.);
+      List.of(
+          .25, 1., .25, 4., .25, 1., .25, 16., .25, 1., .25, 4., .25, 1., .25, 32., .25, 1., .25,
+          4.);
 
   /** One job in so many reads a day of a table of days. */
   private static final int JOBS_PER_READ_OF_A_DAY = 20;

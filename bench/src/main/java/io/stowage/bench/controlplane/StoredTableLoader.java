@@ -1,6 +1,5 @@
 package io.stowage.bench.controlplane;
 
-import java.util.function.IntToLongFunction;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobReadWriteSet;
@@ -34,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.IntToLongFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -68,7 +68,7 @@ final class StoredTableLoader {
   void load(int tables, IntToLongFunction bytes, IntUnaryOperator widths) {
     for (int first = 0; first < tables; first += TABLES_PER_GROUP) {
       int width = widths.applyAsInt(first / TABLES_PER_GROUP);
- long fileBytes = bytes.applyAsLong(first / TABLES_PER_GROUP) / width;
+      long fileBytes = bytes.applyAsLong(first / TABLES_PER_GROUP) / width;
       Scheme slices =
           Scheme.hash(List.of(DataType.BIGINT), width)
               .in(GroupCopysetChooser.create(topology, first + 1L, width));

@@ -63,16 +63,30 @@ Its first version failed every seed, since the simulation evicts any history tha
 Moving a table in several commands was rejected: garbage collection, repair, quotas and snapshots would each meet one that is half moved. The history instead takes the table's own immutable lists by reference.
 Packing them is then only a change of representation, a few thousand files after each command, and only while they take over an eighth of the catalog's room. TRUNCATE works on an excerpt, and an expiry ends about 25,000 files at a time.
 
-`LongCommandBenchmark 1095 6000` gave these milliseconds of processor time, in its third round and under a profiler, for 657,000 files:
+`LongCommandBenchmark 1095 10` gave these milliseconds of processor time for 657,000 files, in its third round on a very busy machine. The purge also ends 1,095 kept versions.
 
-| DROP | UNDROP | TRUNCATE | PURGE, with 1,095 kept versions | INSERT of a day | COMMIT of 6,000 tables |
-|---|---|---|---|---|---|
-| 9 | 8 | 15 | 137 | 13 | 3,700 |
+| | Begin | INSERT of a day | DROP | UNDROP | TRUNCATE | RESTORE | PURGE |
+|---|---|---|---|---|---|---|---|
+| Before | 18 | 53 | 1,840 | 1,640 | 3,580 | 2,342 | 1,174 |
+| After | 1 | 20 | 23 | 21 | 38 | 65 | 166 |
 
 **What still follows a size.**
 - A COMMIT costs about 0.6 ms for each table, spread thinly over the history's pages. Putting off the history would leave 28% of it, so it needs another design.
 - RESTORE reads each file's holders, a purge takes each file out of the workers' counts, and a small commit adds up the rows of all files. These are loops over arrays.
 - After each commit, the searches for repairs and for compactions examine the whole table again, though without the lock.
+
+## Three nights at 70 TB
+`./stowage bench catalog-nights`, once, with the optimizing compiler and at a load of 80 to 140 on 32 cores. The times of waits and of the restart are therefore upper bounds.
+
+| | Goal | Measured |
+|---|---|---|
+| The catalog's processor time in the third night, over the first | 1.2 | 0.78, or 11 ms for a job |
+| Its cores when idle, after the first night and the third | | 0.20 and 0.22 |
+| The longest wait of a command in the nights | 100 ms | 465 ms |
+| The same during a DROP, UNDROP, TRUNCATE and purge of 657,000 files | 100 ms | 134, 161, 167 and 1,313 ms |
+| A restart | 60 s | 129 s |
+
+The first try had tables of days of 5 TB, which the system began to widen while they were loaded.
 
 ## Conditions on system tables
 The simplifier went through the whole condition for each row, so an IN list cost its length times the rows. Rows now pass the workers' compiled filter, in batches that double, so that a LIMIT still reads few.

@@ -156,7 +156,7 @@ final class CatalogImageFormat {
     var tables = new TableVersionSetFormat.Decoder();
     var pages = new PagedSortedMap.Loader();
     var nights = new PagedSortedMap.Loader();
- List<KeptFileGroup> unpacked = new ArrayList<>();
+    List<KeptFileGroup> unpacked = new ArrayList<>();
     HistoryImage.WorkerHoldings holdings = HistoryImage.EMPTY.holdings();
     long lastId = 0;
     Map<String, Long> ids = new TreeMap<>();
@@ -186,7 +186,8 @@ final class CatalogImageFormat {
         case HISTORY_PAGE -> pages.add(part.getHistoryPage().toByteArray());
         case NIGHT_PAGE -> nights.add(part.getNightPage().toByteArray());
         case HOLDINGS -> holdings = HOLDINGS.fromMessage(part.getHoldings());
-        case UNPACKED_KEPT_FILES -> unpacked.add(KeptFileGroup.fromImage(part.getUnpackedKeptFiles()));
+        case UNPACKED_KEPT_FILES ->
+            unpacked.add(KeptFileGroup.fromImage(part.getUnpackedKeptFiles()));
         case DIRECTORY -> {
           lastId = part.getDirectory().getLastId();
           ids.putAll(part.getDirectory().getIdsMap());

@@ -69,7 +69,9 @@ final class KeptFileStore {
       CacheBuilder.newBuilder()
           .concurrencyLevel(1)
           .maximumWeight(MOST_DECODED_FILES)
-          .<Long, KeptFileGroup>weigher((_, kept) -> FILES_PER_OBJECT + kept.files().size())
+          // A heavier entry would be evicted at once, and decoded again for each of its files.
+          .<Long, KeptFileGroup>weigher(
+              (_, kept) -> Math.min(MOST_DECODED_FILES, FILES_PER_OBJECT + kept.files().size()))
           .build();
 
   /** The attempts that repair should look at again. It is no part of the replicated state. */

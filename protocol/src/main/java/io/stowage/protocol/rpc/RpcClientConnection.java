@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
@@ -72,6 +73,9 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
   private boolean unconfirmed;
 
   private boolean retired;
+
+  /** When its last call ended, by {@link System#nanoTime}. Any thread may read it. */
+  private volatile OptionalLong idleSince = OptionalLong.empty();
 
   private final class OpenCall {
     final CompletableFuture<byte[]> answer;
@@ -138,6 +142,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
       CompletableFuture<byte[]> answer) {
     long call = ++calls * CALL_STEP;
     silences = 0;
+    idleSince = OptionalLong.empty();
     var open = new OpenCall(answer, deadline, stopwatch);
     unanswered.put(call, open);
     open.restartTimer();
@@ -158,8 +163,17 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
     closeIfFinished();
   }
 
+  /** Empty while it has calls. */
+  OptionalLong idleSince() {
+    return idleSince;
+  }
+
   private void closeIfFinished() {
-    if (retired && unanswered.isEmpty()) {
+    if (!unanswered.isEmpty()) {
+      return;
+    }
+    idleSince = OptionalLong.of(System.nanoTime());
+    if (retired) {
       var _ = channel.close();
     }
   }

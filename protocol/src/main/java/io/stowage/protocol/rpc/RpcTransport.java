@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,12 @@ public final class RpcTransport implements AutoCloseable {
   private static final int KEPT_CONNECTIONS = 128;
 
   /**
+   * A further connection for rows closes the one that has been idle longest. A lower limit would
+   * make each exchange of a wide group pay for handshakes, which cost as much as eight calls each.
+   */
+  private static final int MOST_BULK_CONNECTIONS = 512;
+
+  /**
    * On a busy machine the I/O thread comes round seldom. If it then left connections waiting, the
    * kernel's queue would fill, and callers' {@linkplain #probe probes} would take the link for cut.
    */
@@ -60,6 +67,7 @@ public final class RpcTransport implements AutoCloseable {
 
   private final NodeAuthenticator authenticator;
   private final VersionHandshake handshake;
+  private final int mostBulkConnections;
   private final RpcService keyringService;
   private final EventLoopGroup ioThreads;
   private final List<EventLoop> loops = new ArrayList<>();
@@ -75,6 +83,11 @@ public final class RpcTransport implements AutoCloseable {
   }
 
   RpcTransport(ClusterSecrets secrets, SoftwareRelease release) {
+    this(secrets, release, MOST_BULK_CONNECTIONS);
+  }
+
+  RpcTransport(ClusterSecrets secrets, SoftwareRelease release, int mostBulkConnections) {
+    this.mostBulkConnections = mostBulkConnections;
     handshake = new VersionHandshake(release);
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
@@ -220,7 +233,48 @@ public final class RpcTransport implements AutoCloseable {
       }
       known.retire();
     }
+    if (route.traffic() == TrafficClass.BULK) {
+      makeRoomForBulk();
+    }
     return connect(route, loop);
+  }
+
+  /** Connections that have calls stay, so calls to one peer never overtake each other. */
+  private void makeRoomForBulk() {
+    record Idle(Route route, RpcClientConnection connection, long since) {}
+    List<Route> bulk = bulkRoutes();
+    List<Idle> idle = new ArrayList<>();
+    for (Route route : bulk) {
+      RpcClientConnection connection = callers.get(route);
+      if (connection != null) {
+        connection.idleSince().ifPresent(since -> idle.add(new Idle(route, connection, since)));
+      }
+    }
+    idle.stream()
+        .sorted(Comparator.comparingLong(Idle::since))
+        .limit(Math.max(0, bulk.size() + 1 - mostBulkConnections))
+        .forEach(
+            oldest ->
+                oldest
+                    .connection()
+                    .channel()
+                    .eventLoop()
+                    .execute(
+                        () -> {
+                          if (oldest.connection().idleSince().isPresent()
+                              && callers.remove(oldest.route(), oldest.connection())) {
+                            oldest.connection().retire();
+                          }
+                        }));
+  }
+
+  /** The peers to which it has a connection for rows. */
+  List<NodeAddress> bulkPeers() {
+    return bulkRoutes().stream().map(Route::peer).toList();
+  }
+
+  private List<Route> bulkRoutes() {
+    return callers.keySet().stream().filter(route -> route.traffic() == TrafficClass.BULK).toList();
   }
 
   private RpcClientConnection connect(Route route, EventLoop loop) {

@@ -83,6 +83,28 @@ class RpcTransportTest {
   }
 
   @Test
+  void closesTheLongestIdleOfTooManyConnectionsForRows() {
+    List<NodeAddress> peers =
+        IntStream.range(0, 4)
+            .mapToObj(_ -> server.serve(NodeAddress.loopback(0), service))
+            .toList();
+    try (RpcTransport frugal = new RpcTransport(secrets, SoftwareRelease.CURRENT, 3)) {
+      CompletableFuture<String> waiting =
+          new RpcStub(frugal, address, "the echo", TrafficClass.BULK)
+              .start(HANG, "", Optional.of(LONG), text -> text);
+      for (int peer : new int[] {0, 1, 0, 2, 0, 3}) {
+        var rows = new RpcStub(frugal, peers.get(peer), "the echo", TrafficClass.BULK);
+        assertThat(rows.call(ECHO, "rows", LONG)).isEqualTo("rows");
+        frugal.caughtUp().join();
+      }
+
+      assertThat(frugal.bulkPeers()).containsExactlyInAnyOrder(address, peers.get(0), peers.get(3));
+      work.complete("done");
+      assertThat(waiting.join()).isEqualTo("done");
+    }
+  }
+
+  @Test
   void carriesFailuresWithTheirState() {
     assertThat(echo(stub, "fail")).isEqualTo("DIVISION_BY_ZERO: 1 ÷ 0");
   }

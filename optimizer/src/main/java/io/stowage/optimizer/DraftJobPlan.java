@@ -3,13 +3,19 @@ package io.stowage.optimizer;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 import io.stowage.optimizer.property.RequiredProperties;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +64,24 @@ record DraftJobPlan(
             && write.partitioning().orElse(null) instanceof TablePartitioning.Partitioned declared
         ? Optional.of(declared.slices())
         : Optional.empty();
+  }
+
+  /** Exchanges may be narrower unless the job writes a table that could keep their partitions. */
+  ExchangeWidthPolicy exchangeWidths(ExchangeWidthPolicy usual, int slices) {
+    boolean passesPartitionsOn =
+        root.operator() instanceof LogicalWrite write
+            && write.partitioning().isEmpty()
+            && !isGathered(root.input());
+    return passesPartitionsOn ? usual : usual.inTransit(slices);
+  }
+
+  private static boolean isGathered(LogicalPlan plan) {
+    return switch (plan.operator()) {
+      case Limit _ -> true;
+      case Aggregate aggregate -> aggregate.keys().isEmpty();
+      case Project _, Filter _ -> isGathered(plan.input());
+      case LogicalOperator _ -> false;
+    };
   }
 
   /** Its subplans are numbered from 0, in their order. */

@@ -10,6 +10,7 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataSize;
 import io.stowage.optimizer.cost.CostModel;
+import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 import io.stowage.optimizer.estimate.CardinalityEstimator;
 import io.stowage.optimizer.fold.FoldPlacement;
 import io.stowage.optimizer.fold.JoinFolding;
@@ -73,8 +74,8 @@ final class OptimizerSearchPass {
     PlannerTableView tableView =
         new PlannerTableView(
             tables, aware, aware && settings.secondLayouts(), settings.trustContents() && reuse);
-    memo =
-        new Memo(tableView, new CostModel(cluster, settings.widths()), draft.firstFreeColumnId());
+    ExchangeWidthPolicy widths = draft.exchangeWidths(settings.widths(), cluster.slices());
+    memo = new Memo(tableView, new CostModel(cluster, widths), draft.firstFreeColumnId());
     reread =
         new RereadSubplans(memo, draft.materialized().keySet().stream().reduce(-1, Math::max) + 1);
     explorer =
@@ -83,6 +84,7 @@ final class OptimizerSearchPass {
     memo.fingerprint()
         .add(
             settings,
+            widths,
             feedback.unbroadcastable(),
             feedback.bounds(),
             cluster.workers(),

@@ -188,7 +188,11 @@ final class SearchTest {
       memo =
           new Memo(
               new PlannerTableView(PlannerTestTables.TABLES, true, true, true),
-              new CostModel(PlannerTestTables.CLUSTER, ExchangeWidthPolicy.DEFAULT),
+              new CostModel(
+                  PlannerTestTables.CLUSTER,
+                  DraftJobPlan.of(query)
+                      .exchangeWidths(
+                          ExchangeWidthPolicy.DEFAULT, PlannerTestTables.CLUSTER.slices())),
               DraftJobPlan.of(query).firstFreeColumnId());
       rules =
           new ImplementationRules(

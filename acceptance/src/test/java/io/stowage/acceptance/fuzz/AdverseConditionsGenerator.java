@@ -39,7 +39,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
                 withFewerHolders(manifest.files(), lossPercent),
                 layoutsWithFewerHolders(manifest, lossPercent)));
     ExchangeWidthPolicy widths =
-        new ExchangeWidthPolicy(random.oneOf(64, 512, 4096, 4 << 20), random.oneOf(1, 2, 32));
+        new ExchangeWidthPolicy(
+            random.oneOf(64, 512, 4096, 4 << 20), random.oneOf(1, 2, 32), random.oneOf(1, 2, 32));
     long budget = random.percent(10) ? random.between(1, 300) : OptimizerSettings.DEFAULT.budget();
     return new JobRunConditions(
         pinned,

@@ -37,6 +37,7 @@ import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.transform.TransformationMode;
+import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.TaskOutcome;
@@ -70,13 +71,15 @@ import java.util.stream.IntStream;
  * with.
  */
 final class PlanRunnerFixture implements AutoCloseable {
+  /** Tables of a few rows stand for large ones here, so their jobs meet every worker. */
+  static final OptimizerSettings SPREADING =
+      OptimizerSettings.DEFAULT.with(new ExchangeWidthPolicy(4 << 20, 32));
+
   private static final long MEMORY = 256 << 20;
 
   final InProcessEngine engine;
   final Map<String, TableManifest> manifests = new HashMap<>();
-  OptimizerSettings settings = OptimizerSettings.DEFAULT;
-
-  /** Tables of a few rows stand for large ones here, so their jobs meet every worker. */
+  OptimizerSettings settings = SPREADING;
   AdaptiveThresholds limits = AdaptiveThresholds.of(MEMORY).withBriefWork(Duration.ZERO);
 
   volatile Consumer<Task> onTaskStart = _ -> {};

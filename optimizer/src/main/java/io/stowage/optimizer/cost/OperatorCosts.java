@@ -10,7 +10,16 @@ import io.stowage.optimizer.estimate.OutputEstimate;
 public final class OperatorCosts {
   private static final double NETWORK_BYTE = 8;
   private static final double STAGE = 2e6;
-  private static final double BLOCK = 500;
+
+  /**
+   * A task takes about 2 ms, and one worker's call to another 0.5 ms. They are charged less, since
+   * a small job gathers on few workers, and since the full price buys only plans that move more
+   * bytes.
+   */
+  private static final double TASK = 0.5e6;
+
+  private static final double CALL = 0.1e6;
+
   private static final double COPIED_BYTE = 0.25;
   private static final double SPILLED_BYTE = 4;
   private static final double COMPARISON = 5;
@@ -38,9 +47,15 @@ public final class OperatorCosts {
     return bytes * NETWORK_BYTE;
   }
 
-  /** What an exchange costs before it has moved a byte. */
-  public static double stage(int senders, int receivers) {
-    return STAGE + BLOCK * senders * receivers;
+  /**
+   * What an exchange between so many tasks costs before it has moved a byte. A small one is
+   * gathered on few workers or goes through relays, so each worker makes or answers about one call.
+   * The further calls of a large one cost less than its bytes.
+   */
+  public static double stage(int senders, int receivers, int workers) {
+    return STAGE
+        + TASK * senders
+        + CALL * (Math.min(senders, workers) + Math.min(receivers, workers));
   }
 
   public static double route(OutputEstimate rows) {

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.taskplanning;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.math.LongMath;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.RoutingPoint;
@@ -29,6 +31,9 @@ import java.util.stream.IntStream;
  * task output. Among 600 workers, 360,000 calls with a few rows each become some 20,000 with full
  * blocks, and a broadcast leaves its holder 25 times instead of 600.
  *
+ * <p>A relay runs on one of its own receivers, so the exchange meets no further worker, and a
+ * worker calls only its own group and one group of senders.
+ *
  * <p>A larger exchange goes by machine: each relay collects from the workers of its own machine, so
  * rows cross the network only once, and a receiver calls each machine instead of each worker. The
  * largest need no relays. A relay merges if the exchange does, so order is kept.
@@ -41,6 +46,15 @@ public record ExchangeRelayPlan(
     PhysicalPlan plan, List<TaskAssignment> assignments, List<List<Integer>> readBy) {
   /** A call costs about as much as passing on so many bytes of rows. */
   private static final long CALL_BYTES = 16 << 10;
+
+  /** On a full link, only blocks this small take no more bytes for crossing it twice. */
+  private static final long CALL_BYTES_ON_FULL_LINK = 2 << 10;
+
+  /** A relay's task costs about as much as so many calls. */
+  private static final int CALLS_PER_TASK = 4;
+
+  /** Relays make a job wait for one more stage, so they must save about 0.2 s of calls. */
+  private static final int FEWEST_SAVED_CALLS = 400;
 
   /**
    * With more for each pair of workers, handling the rows twice costs more than the connections.
@@ -121,6 +135,7 @@ public record ExchangeRelayPlan(
     if (from == 0) {
       return Optional.empty();
     }
+    JobFootprint footprint = taskPlacement.footprint();
     int maxExchangePeers = limits.peers();
     boolean broadcast = movementOf(exchange) instanceof ExchangeKind.Broadcast;
     long pairs = (long) from * to.size();
@@ -145,24 +160,18 @@ public record ExchangeRelayPlan(
           && bytes / machines.size() / to.size() >= CALL_BYTES
           && (!needsRelays
               || limits.admit((long) machines.size() * receivers.size() / to.size(), claimRoom))) {
+        List<List<WorkerId>> hosts =
+            machines.stream()
+                .map(own -> own.stream().map(i -> senders.get(i).worker()).distinct().toList())
+                .map(footprint::quickest)
+                .toList();
         return Optional.of(
             between(
                 exchange,
                 machines,
                 ReceiverGroups.byPartition(receivers, Math.ceilDiv(from, machines.size())),
-                relay -> {
-                  List<WorkerId> own =
-                      machines.get(relay % machines.size()).stream()
-                          .map(i -> senders.get(i).worker())
-                          .distinct()
-                          .toList();
-                  List<WorkerId> quick = taskPlacement.footprint().quickest(own);
-                  return List.of(quick.get(relay / machines.size() % quick.size()));
-                }));
+                group -> hosts.stream().map(own -> own.get(group % own.size())).toList()));
       }
-    }
-    if (!needsRelays) {
-      return Optional.empty();
     }
     double even = Math.sqrt(Math.max(from, to.size()));
     int width =
@@ -170,16 +179,31 @@ public record ExchangeRelayPlan(
             Math.min(maxExchangePeers, Math.max(even, Math.sqrt((double) RELAY_BYTES / pairBytes)));
     int count = Math.ceilDiv(to.size(), width);
     int senderGroups = Math.ceilDiv(from, width);
-    List<WorkerId> workers =
-        taskPlacement.footprint().anywhere(count * senderGroups, Double.POSITIVE_INFINITY);
+    long relayedCalls =
+        (long) from * count
+            + (long) to.size() * senderGroups
+            + (long) CALLS_PER_TASK * count * senderGroups
+            + (broadcast ? bytes * count : bytes)
+                / (footprint.hasBusyLink() ? CALL_BYTES_ON_FULL_LINK : CALL_BYTES);
+    if (!needsRelays && (limits.equals(Limits.NONE) || pairs - relayedCalls < FEWEST_SAVED_CALLS)) {
+      return Optional.empty();
+    }
+    ReceiverGroups groups =
+        broadcast
+            ? ReceiverGroups.byWorker(receivers, to, count)
+            : ReceiverGroups.byPartition(receivers, count);
+    ListMultimap<Integer, WorkerId> members = ArrayListMultimap.create();
+    for (int i = 0; i < receivers.size(); i++) {
+      members.put(groups.ofReceiver().get(i), preferredWorker(receivers.get(i)));
+    }
     return Optional.of(
         between(
             exchange,
             split(filled, senderGroups),
-            broadcast
-                ? ReceiverGroups.byWorker(receivers, to, count)
-                : ReceiverGroups.byPartition(receivers, count),
-            relay -> List.of(workers.isEmpty() ? to.getFirst() : workers.get(relay))));
+            groups,
+            group ->
+                footprint.relaysAmong(
+                    members.containsKey(group) ? members.get(group) : to, senderGroups)));
   }
 
   /**
@@ -214,11 +238,12 @@ public record ExchangeRelayPlan(
     }
   }
 
+  /** {@code relaysOfGroup} gives, for a group of receivers, a worker for each group of senders. */
   private static ExchangeRelayPlan between(
       PhysicalPlan exchange,
       List<List<Integer>> senders,
       ReceiverGroups receiverGroups,
-      IntFunction<List<WorkerId>> workersOfRelay) {
+      IntFunction<List<WorkerId>> relaysOfGroup) {
     int stageId = ((MaterializedScan) exchange.input().operator()).outputId();
     List<TaskAssignment> assignments = new ArrayList<>();
     List<List<Integer>> ofReceiverGroup = new ArrayList<>();
@@ -227,13 +252,14 @@ public record ExchangeRelayPlan(
           IntStream.range(assignments.size(), assignments.size() + senders.size())
               .boxed()
               .toList());
-      for (List<Integer> group : senders) {
+      List<WorkerId> relays = relaysOfGroup.apply(receiverGroup);
+      for (int group = 0; group < senders.size(); group++) {
         assignments.add(
             new TaskAssignment(
                 receiverGroups.cuts(),
                 receiverGroups.cuts().isPresent() ? receiverGroup : 0,
-                Map.of(0, new AssignedInput.SomeSenders(stageId, group, true)),
-                workersOfRelay.apply(assignments.size())));
+                Map.of(0, new AssignedInput.SomeSenders(stageId, senders.get(group), true)),
+                List.of(relays.get(group))));
       }
     }
     ExchangeKind movement =

@@ -55,7 +55,7 @@ record ExchangeSplitter(DataLocations locations, SplitPolicy policy) {
     long affordable =
         Math.min(
             1 + VALUES_READ_AGAIN_PER_ROW * received / Math.max(1, storedValues),
-            MOST_SENDERS * (received / policy.splitRows()) / senders / cuts.partitions());
+            MOST_SENDERS * (long) policy.workOf(received) / senders / cuts.partitions());
     int count =
         Math.clamp(
             affordable,

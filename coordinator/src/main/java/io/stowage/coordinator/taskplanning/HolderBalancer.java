@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +24,9 @@ import java.util.function.ToDoubleFunction;
  * it waiting. So a worker that holds several shares takes them all, as far as it finishes them in a
  * brief time. Large shares gather nowhere, and stay with their first holder, whose cache is warm.
  *
- * <p>Then it <em>levels</em> the times at which the workers finish. A share that is too much for
- * its first holder is passed along a chain of holders, as in chained declustering:
+ * <p>Then it <em>levels</em> the times at which the workers finish, and their machines too. A share
+ * that is too much for its first holder is passed along a chain of holders, as in chained
+ * declustering:
  *
  * <pre>
  *   holders               (A, B)  (B, C)  (C, D)  (D, E)
@@ -61,37 +63,56 @@ final class HolderBalancer {
    */
   record Share(List<WorkerId> holders, double work) {}
 
+  /** The work of one worker, or of all on one machine. */
+  private static final class Backlog {
+    double rate;
+    double work;
+
+    /** When it would finish, if all work were shared out evenly. */
+    double evenTime = 1;
+
+    double timeWith(Placed share) {
+      return (work + share.work) / rate;
+    }
+
+    /** Rounding to whole shares is no reason to move one. {@code luck} is from 0 to 1. */
+    boolean hasRoomFor(Placed share, double luck) {
+      return timeWith(share)
+          <= evenTime + luck * (NEAR_TIE - 1) * Math.min(evenTime, share.work / rate);
+    }
+
+    double latenessWith(Placed share, double luck) {
+      return (timeWith(share) + luck * NOISE_OF_SHARE * share.work / rate) / evenTime;
+    }
+  }
+
   private static final class Holder {
     final WorkerId id;
     final WorkerPace pace;
+    final Backlog own = new Backlog();
+    final Backlog machine;
     final List<Placed> held = new ArrayList<>();
     final List<Placed> taken = new ArrayList<>();
     double slowness;
-    double work;
     boolean gathers;
 
-    Holder(WorkerId id, WorkerPace pace) {
+    Holder(WorkerId id, WorkerPace pace, Backlog machine) {
       this.id = id;
       this.pace = pace;
-    }
-
-    double rate() {
-      return pace.cores() / slowness;
-    }
-
-    double timeWith(Placed share) {
-      return (work + share.work) / rate();
+      this.machine = machine;
     }
 
     void take(Placed share) {
       taken.add(share);
-      work += share.work;
+      own.work += share.work;
+      machine.work += share.work;
       share.taker = id;
     }
 
     void giveUp(Placed share) {
       taken.remove(taken.lastIndexOf(share));
-      work -= share.work;
+      own.work -= share.work;
+      machine.work -= share.work;
     }
   }
 
@@ -118,18 +139,27 @@ final class HolderBalancer {
   private HolderBalancer(
       List<Share> given, Function<WorkerId, WorkerPace> paces, SplittableRandom random) {
     this.random = random;
+    Map<String, Backlog> machines = new HashMap<>();
+    Function<WorkerId, Holder> newHolder =
+        id -> {
+          WorkerPace pace = paces.apply(id);
+          return new Holder(id, pace, machines.computeIfAbsent(pace.machine(), _ -> new Backlog()));
+        };
     for (Share share : given) {
       List<Holder> own =
-          share.holders().stream()
-              .map(id -> holders.computeIfAbsent(id, _ -> new Holder(id, paces.apply(id))))
-              .toList();
+          share.holders().stream().map(id -> holders.computeIfAbsent(id, newHolder)).toList();
       shares.add(new Placed(share.work(), own));
       own.forEach(holder -> holder.held.add(shares.getLast()));
     }
     double usualQueue = median(holders.values(), holder -> holder.pace.queue());
     holders.values().forEach(holder -> holder.slowness = holder.pace.slownessBeside(usualQueue));
     double usual = median(holders.values(), holder -> holder.slowness);
-    holders.values().forEach(holder -> holder.slowness /= usual);
+    for (Holder holder : holders.values()) {
+      holder.slowness /= usual;
+      holder.own.rate = holder.pace.cores() / holder.slowness;
+      holder.machine.rate =
+          Math.max(holder.machine.rate, holder.own.rate * holder.pace.neighbours());
+    }
   }
 
   /**
@@ -179,7 +209,7 @@ final class HolderBalancer {
   }
 
   private static Offer offerOf(Holder holder, Set<WorkerId> used, double brief, double luck) {
-    double room = brief * holder.rate();
+    double room = brief * holder.own.rate;
     List<Placed> wanted = new ArrayList<>();
     for (Placed share : holder.held) {
       if (!share.isGathered && share.work <= room) {
@@ -193,19 +223,14 @@ final class HolderBalancer {
 
   private void level() {
     List<Holder> takers = shares.stream().flatMap(it -> it.holders.stream()).distinct().toList();
-    double work = shares.stream().mapToDouble(share -> share.work).sum();
-    double evenTime =
-        Math.max(
-            work / takers.stream().mapToDouble(Holder::rate).sum(),
-            work / shares.size() / median(takers, Holder::rate));
+    findEvenTime(takers.stream().map(taker -> taker.own).toList());
+    findEvenTime(takers.stream().map(taker -> taker.machine).distinct().toList());
     List<Placed> surplus = new ArrayList<>();
     for (Placed share : shares) {
       Holder first = share.holders.getFirst();
-      // Rounding to whole shares is no reason to move one.
-      double tolerated =
-          evenTime
-              + random.nextDouble(NEAR_TIE - 1) * Math.min(evenTime, share.work / first.rate());
-      if (share.holders.size() == 1 || first.timeWith(share) <= tolerated) {
+      double luck = random.nextDouble();
+      if (share.holders.size() == 1
+          || (first.own.hasRoomFor(share, luck) && first.machine.hasRoomFor(share, luck))) {
         first.take(share);
       } else {
         surplus.add(share);
@@ -213,6 +238,15 @@ final class HolderBalancer {
     }
     surplus.sort(Comparator.comparingDouble(share -> -share.work));
     surplus.forEach(this::passOn);
+  }
+
+  private void findEvenTime(List<Backlog> backlogs) {
+    double work = shares.stream().mapToDouble(share -> share.work).sum();
+    double evenTime =
+        Math.max(
+            work / backlogs.stream().mapToDouble(backlog -> backlog.rate).sum(),
+            work / shares.size() / median(backlogs, backlog -> backlog.rate));
+    backlogs.forEach(backlog -> backlog.evenTime = evenTime);
   }
 
   /** The last step of a chain: a worker would get this share from that one, or as a surplus. */
@@ -226,9 +260,11 @@ final class HolderBalancer {
     for (Map.Entry<Holder, Step> end : reached.entrySet()) {
       Holder holder = end.getKey();
       Placed share = end.getValue().share();
-      double luck = random.nextDouble(NOISE_OF_SHARE) * share.work / holder.rate();
-      if (holder.timeWith(share) + luck < soonest) {
-        soonest = holder.timeWith(share) + luck;
+      double luck = random.nextDouble();
+      double lateness =
+          holder.own.latenessWith(share, luck) + holder.machine.latenessWith(share, luck);
+      if (lateness < soonest) {
+        soonest = lateness;
         taker = holder;
       }
     }
@@ -263,7 +299,7 @@ final class HolderBalancer {
     return reached;
   }
 
-  private static double median(Collection<Holder> holders, ToDoubleFunction<Holder> figure) {
-    return holders.stream().mapToDouble(figure).sorted().toArray()[(holders.size() - 1) / 2];
+  private static <T> double median(Collection<T> all, ToDoubleFunction<T> figure) {
+    return all.stream().mapToDouble(figure).sorted().toArray()[(all.size() - 1) / 2];
   }
 }

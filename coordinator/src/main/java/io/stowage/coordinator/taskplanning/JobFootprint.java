@@ -1,6 +1,9 @@
 package io.stowage.coordinator.taskplanning;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.Copyset;
@@ -57,6 +60,7 @@ public final class JobFootprint {
   private final Set<WorkerId> used = new LinkedHashSet<>();
   private final Map<List<Integer>, List<Copyset>> leadersByPoints = new HashMap<>();
   private final Map<Spread, List<WorkerId>> receivers = new HashMap<>();
+  private final Multiset<String> machines = HashMultiset.create();
   private ClusterPlacement placement = ClusterPlacement.NONE;
   private double jobWork = 1;
   private double brief;
@@ -216,9 +220,30 @@ public final class JobFootprint {
         .toList();
   }
 
+  boolean hasBusyLink() {
+    return used.stream().anyMatch(load::networkMayDelay);
+  }
+
+  /**
+   * Chooses so many relays from a group of receivers. Relay i is drawn from every count-th member,
+   * starting at the i-th, so that each worker serves the same senders in job after job.
+   */
+  List<WorkerId> relaysAmong(List<WorkerId> receivers, int count) {
+    List<WorkerId> members = receivers.stream().distinct().toList();
+    int first = count * random.nextInt(Math.max(1, members.size() / count));
+    List<WorkerId> quick = quickest(members);
+    return IntStream.range(first, first + count)
+        .mapToObj(
+            i -> {
+              WorkerId usual = members.get(i % members.size());
+              return isQuick(usual) ? usual : quick.get(random.nextInt(quick.size()));
+            })
+        .toList();
+  }
+
   /** Such tasks download their rows, so cores do not count: one link limits them all. */
   private int workersFor(int tasks, double work) {
-    return brief == 0 || used.stream().anyMatch(load::networkMayDelay)
+    return brief == 0 || hasBusyLink()
         ? tasks
         : Math.clamp((long) Math.ceil(work / brief), 1, tasks);
   }
@@ -241,14 +266,23 @@ public final class JobFootprint {
     IntStream.range(0, up.size())
         .mapToObj(i -> up.get((start + i) % up.size()).id())
         .filter(this::isQuick)
-        .limit(2L * count)
+        .limit(2L * count * Math.ceilDiv(up.size(), Math.max(1, machines().elementSet().size())))
         .forEach(worker -> costs.putIfAbsent(worker, COST_OF_STRANGER));
     costs.keySet().removeIf(worker -> !takesNewWork(worker));
     costs.replaceAll(
         (worker, cost) -> cost * paceOf(worker).slowness() * random.nextDouble(1, MOST_LUCK));
+    // Workers of one machine share its link, and often its cores.
+    Multiset<String> taken = HashMultiset.create();
+    for (WorkerId worker : cheapestFirst(costs)) {
+      double place = 1 + taken.add(paceOf(worker).machine(), 1);
+      costs.merge(worker, place, (cost, times) -> cost * times);
+    }
+    return cheapestFirst(costs).stream().limit(count).toList();
+  }
+
+  private static List<WorkerId> cheapestFirst(Map<WorkerId, Double> costs) {
     return costs.entrySet().stream()
         .sorted(Map.Entry.comparingByValue())
-        .limit(count)
         .map(Map.Entry::getKey)
         .toList();
   }
@@ -260,7 +294,23 @@ public final class JobFootprint {
   }
 
   private WorkerPace paceOf(WorkerId worker) {
-    return WorkerPace.of(worker, data, load);
+    Optional<WorkerSpec> spec = data.topology().worker(worker).map(RegisteredWorker::spec);
+    String machine = spec.map(WorkerSpec::machine).orElse("");
+    return new WorkerPace(
+        machine,
+        Math.max(1, machines().count(machine)),
+        spec.map(WorkerSpec::cores).orElse(1),
+        load.speed(worker),
+        load.tasksPerCore(worker),
+        load.networkMayDelay(worker));
+  }
+
+  /** Each machine, once for each of its workers, as the attempt first saw them. */
+  private Multiset<String> machines() {
+    if (machines.isEmpty()) {
+      data.topology().up().forEach(worker -> machines.add(worker.spec().machine()));
+    }
+    return machines;
   }
 
   /**

@@ -102,6 +102,22 @@ record StageLeaf(
             instanceof TablePartitioning.Replicated;
   }
 
+  /** The outputs that it gets through an exchange. */
+  List<TaskOutput> senders(DataLocations locations) {
+    return node.operator() instanceof Exchange
+        ? locations.taskOutputs(((MaterializedScan) node.input().operator()).outputId())
+        : List.of();
+  }
+
+  /** All the rows that it reads, receives or generates. */
+  long rows(DataLocations locations) {
+    return switch (node.operator()) {
+      case Exchange _ -> senders(locations).stream().mapToLong(it -> it.measure().rows()).sum();
+      case GenerateSeries series -> series.count();
+      case PhysicalOperator _ -> items.stream().mapToLong(StoredItem::rows).sum();
+    };
+  }
+
   AssignedInput whole() {
     return toInput.apply(items);
   }

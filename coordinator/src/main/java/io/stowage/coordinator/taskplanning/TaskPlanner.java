@@ -50,6 +50,7 @@ public final class TaskPlanner {
   private final DataLocations locations;
   private final TaskPlacement taskPlacement;
   private final SplitPolicy splits;
+  private final double work;
   private final IdentityHashMap<PhysicalPlan, StageLeaf> leaves = new IdentityHashMap<>();
   private Optional<TaskPlanningResult> obstacle = Optional.empty();
 
@@ -58,7 +59,6 @@ public final class TaskPlanner {
     this.stage = stage;
     this.locations = locations;
     this.taskPlacement = taskPlacement;
-    this.splits = new SplitPolicy(stage, splitRows);
     List<PhysicalPlan> nodes = stage.nodes().toList();
     IdentityHashMap<PhysicalPlan, Integer> numbers = new IdentityHashMap<>();
     nodes.forEach(node -> numbers.put(node, numbers.size()));
@@ -69,6 +69,10 @@ public final class TaskPlanner {
                     node,
                     StageLeaf.of(
                         node, Objects.requireNonNull(numbers.get(node)), stage, locations)));
+    List<StageLeaf> all = leafNodes(stage).map(this::leaf).toList();
+    this.work = WorkEstimate.of(stage, all, locations);
+    long rows = spreadLeaves(stage).stream().mapToLong(leaf -> leaf.rows(locations)).sum();
+    this.splits = SplitPolicy.of(stage, splitRows, work, rows, locations.topology());
   }
 
   /** Large tasks are cut into splits of about {@code splitRows} rows. */
@@ -78,7 +82,6 @@ public final class TaskPlanner {
   }
 
   private TaskPlanningResult plan() {
-    double work = WorkEstimate.of(stage, leafNodes(stage).map(this::leaf).toList(), locations);
     taskPlacement.footprint().learn(work);
     List<TaskAssignment> assignments = independent(stage);
     if (obstacle.isPresent()) {

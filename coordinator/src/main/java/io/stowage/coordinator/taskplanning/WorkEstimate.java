@@ -1,10 +1,16 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.JobPlan;
-import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.type.DataSize;
@@ -18,6 +24,9 @@ public final class WorkEstimate {
   private static final double STORED_ROW = 3;
   private static final double STORED_VALUE = 2;
   private static final double COMPUTED_ROW = 20;
+  private static final double FUNCTION_CALL = 5;
+  private static final double SORTED_OR_WRITTEN_ROW = 50;
+  private static final double SORTED_OR_WRITTEN_BYTE = 1.5;
   private static final double RECEIVED_ROW = 60;
 
   /** Its time on a gigabit link, if it is sent at half its size. */
@@ -43,15 +52,12 @@ public final class WorkEstimate {
   static double of(PhysicalPlan stage, Collection<StageLeaf> leaves, DataLocations data) {
     double work = stage.nodes().mapToDouble(WorkEstimate::toCompute).sum();
     for (StageLeaf leaf : leaves) {
-      long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
-      if (leaf.node().operator() instanceof TableScan scan) {
-        work += toRead(scan, rows);
-      } else if (!leaf.node().inputs().isEmpty()
-          && leaf.node().input().operator() instanceof MaterializedScan senders) {
-        work += toReceive(data.taskOutputs(senders.outputId()));
-      } else {
-        work += rows * COMPUTED_ROW;
-      }
+      work +=
+          switch (leaf.node().operator()) {
+            case TableScan scan -> toRead(scan, leaf.rows(data));
+            case Exchange _ -> toReceive(leaf.senders(data));
+            case PhysicalOperator _ -> leaf.rows(data) * COMPUTED_ROW;
+          };
     }
     return work;
   }
@@ -91,6 +97,23 @@ public final class WorkEstimate {
   }
 
   private static double toCompute(PhysicalPlan node) {
-    return node.estimate().rows() * COMPUTED_ROW;
+    DataSize made = node.estimate();
+    return switch (node.operator()) {
+      case Project project ->
+          made.rows()
+              * FUNCTION_CALL
+              * project.assignments().stream().mapToLong(it -> callsIn(it.value())).sum();
+      case Filter filter ->
+          node.input().estimate().rows() * FUNCTION_CALL * callsIn(filter.condition());
+      case Sort _, TableWrite _ ->
+          made.rows() * SORTED_OR_WRITTEN_ROW + made.bytes() * SORTED_OR_WRITTEN_BYTE;
+      case PhysicalOperator _ -> made.rows() * COMPUTED_ROW;
+    };
+  }
+
+  private static long callsIn(Expr expression) {
+    return expression instanceof FunctionCall call
+        ? 1 + call.arguments().stream().mapToLong(WorkEstimate::callsIn).sum()
+        : 0;
   }
 }

@@ -1,26 +1,19 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
 
 /**
  * How quickly a worker would get through further work.
  *
+ * @param neighbours the workers of its machine, itself included
  * @param speed as {@link ClusterLoad#speed}
  * @param queue its unfinished tasks for each core
  * @param hasBusyLink whether it would rather share its bytes out than take more of them
  */
-record WorkerPace(int cores, double speed, double queue, boolean hasBusyLink) {
+record WorkerPace(
+    String machine, int neighbours, int cores, double speed, double queue, boolean hasBusyLink) {
   /** With up to so many tasks for each core, a further one finds a core free. */
   private static final double HARMLESS_QUEUE = 0.5;
-
-  static WorkerPace of(WorkerId worker, DataLocations data, ClusterLoad load) {
-    return new WorkerPace(
-        data.topology().worker(worker).map(it -> it.spec().cores()).orElse(1),
-        load.speed(worker),
-        load.tasksPerCore(worker),
-        load.networkMayDelay(worker));
-  }
 
   /** How many times longer a task takes here than on an idle worker of typical speed. */
   double slowness() {

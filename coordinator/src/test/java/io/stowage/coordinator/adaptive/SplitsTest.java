@@ -102,6 +102,40 @@ class SplitsTest {
   }
 
   @Test
+  void aLongWriteIsCutIntoAFewFilesHoweverLittleItWrites() throws InterruptedException {
+    var longTasks =
+        new AdaptiveThresholds(
+            25,
+            WHOLE.replicatedBytes(),
+            WHOLE.workerMemory(),
+            WHOLE.maxExchangePeers(),
+            WHOLE.replanning());
+    String query = "SELECT k FROM a JOIN b USING (k) WHERE a.v = 1";
+    run("CREATE TABLE slow AS " + query, longTasks);
+
+    assertThat(mostTasks).hasValueBetween(4 * SLICES, 8 * SLICES);
+    assertThat(run("SELECT k FROM slow", WHOLE)).isEqualTo(run(query, WHOLE));
+  }
+
+  @Test
+  void heavyRowsAreCutSoonerThanLightOnes() throws InterruptedException {
+    var fewerThanFourSplitsOfRows =
+        new AdaptiveThresholds(
+            1000,
+            WHOLE.replicatedBytes(),
+            WHOLE.workerMemory(),
+            WHOLE.maxExchangePeers(),
+            WHOLE.replanning());
+    run("SELECT sum(v) FROM a", fewerThanFourSplitsOfRows);
+    assertThat(mostTasks).hasValue(SLICES);
+
+    run(
+        "SELECT sum(%sv%s) FROM a".formatted("abs(k - ".repeat(30), ")".repeat(30)),
+        fewerThanFourSplitsOfRows);
+    assertThat(mostTasks).hasValueGreaterThanOrEqualTo(5 * SLICES);
+  }
+
+  @Test
   void aSmallOutputGetsNoMoreFiles() throws InterruptedException {
     run("CREATE TABLE few AS SELECT k FROM a JOIN b USING (k) WHERE a.v = 1", SMALL_SPLITS);
     assertThat(mostTasks).hasValue(SLICES);

@@ -19,7 +19,11 @@ import io.stowage.model.type.DataType;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 final class ExchangeRelayPlanTest {
@@ -49,6 +53,52 @@ final class ExchangeRelayPlanTest {
     assertThat(relaysBetween(30, LARGE_WORKERS.sharedBy(1000))).isEmpty();
   }
 
+  /** The invariant: an exchange of few bytes makes far fewer calls than there are pairs. */
+  @Property(tries = 40)
+  void callsFollowTheBytesAndRelaysMeetNoFurtherWorker(
+      @ForAll @IntRange(min = 2, max = 600) int workers, @ForAll @IntRange(max = 14) int pairBits) {
+    long pairBytes = (1L << pairBits) / 2;
+    var fleet = new PlanningFleet(2 * workers, 1);
+    Optional<ExchangeRelayPlan> relays =
+        relaysBetween(workers, pairBytes * workers, fleet::worker, LARGE_WORKERS, fleet);
+
+    long calls =
+        relays
+            .map(plan -> plan.readBy().stream().mapToLong(List::size).sum() * 2)
+            .orElse((long) workers * workers);
+    assertThat((double) calls).isLessThan(1000 + 2.5 * workers * Math.sqrt(workers));
+    relays.ifPresent(
+        plan -> {
+          for (int receiver = 0; receiver < workers; receiver++) {
+            for (int relay : plan.readBy().get(receiver)) {
+              assertThat(plan.assignments().get(relay).preferred().getFirst())
+                  .isLessThan(fleet.worker(workers));
+            }
+          }
+        });
+  }
+
+  @Test
+  void anExchangeOfManyBytesCrossesTheNetworkOnceAndSoDoesOneOfFewOnFullLinks() {
+    var fleet = new PlanningFleet(40, 1);
+    assertThat(relaysBetween(40, 40 << 15, fleet::worker, LARGE_WORKERS, fleet)).isEmpty();
+    assertThat(relaysBetween(40, 40 << 12, fleet::worker, LARGE_WORKERS, fleet)).isPresent();
+    fleet.hasFullLinks = true;
+    assertThat(relaysBetween(40, 40 << 12, fleet::worker, LARGE_WORKERS, fleet)).isEmpty();
+  }
+
+  @Test
+  void aLaggingWorkerIsNoRelay() {
+    var fleet = new PlanningFleet(400, 1);
+    IntStream.range(0, 200).forEach(i -> fleet.lagging.add(fleet.worker(2 * i)));
+
+    assertThat(
+            relaysBetween(400, 400, fleet::worker, LARGE_WORKERS, fleet)
+                .orElseThrow()
+                .assignments())
+        .noneMatch(relay -> fleet.lagging.contains(relay.preferred().getFirst()));
+  }
+
   private static Optional<ExchangeRelayPlan> relaysBetween(int tasks) {
     return relaysBetween(tasks, LARGE_WORKERS);
   }
@@ -56,24 +106,36 @@ final class ExchangeRelayPlanTest {
   /** For so many senders and as many receivers, on three workers. */
   private static Optional<ExchangeRelayPlan> relaysBetween(
       int tasks, ExchangeRelayPlan.Limits limits) {
+    var fleet = new PlanningFleet(3, 1);
+    return relaysBetween(tasks, 32, fleet::worker, limits, fleet);
+  }
+
+  private static Optional<ExchangeRelayPlan> relaysBetween(
+      int tasks,
+      long bytesOfEach,
+      IntFunction<WorkerId> workerOf,
+      ExchangeRelayPlan.Limits limits,
+      PlanningFleet fleet) {
+    JobFootprint footprint = fleet.footprint(1, tasks);
+    IntStream.range(0, tasks).mapToObj(workerOf).forEach(footprint::markUsed);
     Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), tasks);
     return ExchangeRelayPlan.of(
         node(
             new Exchange(new ExchangeKind.Repartition(cuts, List.of(KEY))),
             node(MaterializedScan.whole(0, List.of(KEY)))),
         IntStream.range(0, tasks)
-            .mapToObj(i -> new TaskOutput(i, workerOf(i), RoutingInterval.ALL, new DataSize(2, 32)))
+            .mapToObj(
+                i ->
+                    new TaskOutput(
+                        i, workerOf.apply(i), RoutingInterval.ALL, new DataSize(2, bytesOfEach)))
             .toList(),
         IntStream.range(0, tasks)
-            .mapToObj(i -> new TaskAssignment(Optional.of(cuts), i, Map.of(), List.of(workerOf(i))))
+            .mapToObj(
+                i -> new TaskAssignment(Optional.of(cuts), i, Map.of(), List.of(workerOf.apply(i))))
             .toList(),
         limits,
         _ -> true,
-        TaskPlacementTest.homesOf("a0", "a1", "a2"));
-  }
-
-  private static WorkerId workerOf(int task) {
-    return new WorkerId("a" + task % 3);
+        new TaskPlacement(fleet.topology(), footprint));
   }
 
   private static PhysicalPlan node(PhysicalOperator operator, PhysicalPlan... inputs) {

@@ -12,7 +12,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -122,6 +124,32 @@ final class JobFootprintTest {
   }
 
   @Test
+  void workIsSpreadOverMachinesAndNotOnlyOverWorkers() {
+    var fleet =
+        new PlanningFleet(
+            1, IntStream.range(0, 600).mapToObj(i -> "m%03d-%d".formatted(i / 3, i % 3)).toList());
+    var group = new ColocationGroup(1, new Random(1).ints(128).boxed().toList());
+    Function<Stream<WorkerId>, Integer> mostOnOneMachine =
+        workers -> most(HashMultiset.create(workers.map(it -> it.name().substring(0, 4)).toList()));
+
+    assertThat(mostOnOneMachine.apply(fleet.placement.homesOf(group).stream().map(Copyset::first)))
+        .isGreaterThan(2);
+    assertThat(
+            mostOnOneMachine.apply(
+                fleet.footprint(LARGE, 1).leadersOf(group).stream().map(Copyset::first)))
+        .isLessThanOrEqualTo(2);
+    assertThat(
+            fleet.footprint(LARGE, 1).leadersOf(group).stream()
+                .map(it -> it.first().name().substring(0, 4))
+                .distinct())
+        .hasSizeGreaterThan(112);
+    assertThat(mostOnOneMachine.apply(fleet.footprint(LARGE, 1).anywhere(200, LARGE).stream()))
+        .isEqualTo(1);
+    assertThat(leaders(fleet, LARGE, 1))
+        .isEqualTo(fleet.placement.homes().stream().map(Copyset::first).toList());
+  }
+
+  @Test
   void aSlowWorkerGetsLess() {
     var fleet = new PlanningFleet(10, 8);
     fleet.speeds.put(fleet.worker(3), 0.5);
@@ -177,7 +205,7 @@ final class JobFootprintTest {
     return slices;
   }
 
-  private static int most(Multiset<WorkerId> counts) {
+  private static int most(Multiset<?> counts) {
     return counts.entrySet().stream().mapToInt(Multiset.Entry::getCount).max().orElseThrow();
   }
 }

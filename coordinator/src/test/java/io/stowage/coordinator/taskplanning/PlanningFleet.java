@@ -38,7 +38,7 @@ final class PlanningFleet implements ClusterLoad {
     this(cores, IntStream.range(0, workers).mapToObj("w%04d"::formatted).toList());
   }
 
-  /** A worker's rack is the first letter of its name. */
+  /** A worker's rack is the first letter of its name, and its machine all before a hyphen. */
   PlanningFleet(int cores, List<String> names) {
     specs =
         names.stream()
@@ -47,7 +47,7 @@ final class PlanningFleet implements ClusterLoad {
                     new WorkerSpec(
                         new WorkerId(name),
                         NodeAddress.loopback(1),
-                        name,
+                        name.replaceAll("-.*", ""),
                         name.substring(0, 1),
                         cores,
                         1 << 30))

@@ -38,7 +38,7 @@ final class TaskPlacementTest {
   }
 
   /** A worker's rack is the first letter of its name. */
-  static TaskPlacement homesOf(String... names) {
+  private static TaskPlacement homesOf(String... names) {
     var fleet = new PlanningFleet(1, List.of(names));
     return new TaskPlacement(fleet.topology(), fleet.footprint(1, 0));
   }

@@ -37,6 +37,7 @@ Each line is beside the footprint alone. The lines with widths also had a first 
 | Likewise, with one key | 220 | 171 | | 0.9 | Tables are often joined by two. |
 
 Always narrowing is the quickest. It was not chosen, because a user who groups a small table by a key expects the next join by that key to move nothing.
+A join's width also counts its expected matches, or a self-join of a few megabytes would run in one task.
 In a group of more than 32 slices, a partition that no table keeps gets up to 32 MB, so that each call brings 128 KB. That is calculated, and not measured.
 
 ## The optimizer's price of an exchange

@@ -27,6 +27,12 @@ import java.util.stream.Stream;
 
 /** Derives the properties that each logical operator can offer from those that its inputs offer. */
 public final class OfferedPropertyDerivation {
+  /**
+   * A join of few bytes may have much to compare, so each match counts as a byte for its exchange's
+   * width. More than so many would make it as wide as if it had the rows to fill its partitions.
+   */
+  private static final double MOST_MATCHES_AS_BYTES = 128 << 20;
+
   private OfferedPropertyDerivation() {}
 
   /**
@@ -53,9 +59,16 @@ public final class OfferedPropertyDerivation {
   /** The routing of a join that repartitions both inputs, by its left keys. */
   public static OfferedPartitioning repartitioned(
       Join join, MemoGroup left, MemoGroup right, CostModel costs) {
+    double keys =
+        Math.max(
+            left.estimate().groups(join.keysOn(JoinSide.LEFT)),
+            right.estimate().groups(join.keysOn(JoinSide.RIGHT)));
+    double matches = left.estimate().rows() * right.estimate().rows() / Math.max(1, keys);
     return fresh(
         byId(join.keysOn(JoinSide.LEFT)),
-        left.estimate().bytes() + right.estimate().bytes(),
+        Math.max(
+            left.estimate().bytes() + right.estimate().bytes(),
+            Math.min(matches, MOST_MATCHES_AS_BYTES)),
         costs);
   }
 

@@ -48,7 +48,7 @@ It charged 500 ns for each pair of tasks, where a call costs 0.5 ms and a task 2
 | As before | 216 | 1,815 | |
 | 2 ms a sender, 0.5 ms a pair of workers | 210 | 2,021 | |
 | 0.5 ms a sender, 0.1 ms a pair | 208 | 1,882 | On 100 slices it moved a stored side into one partition, to save pairs that relays save anyway. |
-| **0.5 ms a sender, 0.1 ms for each worker at either end** | | | Chosen. No expected plan changes by it. |
+| **0.5 ms a sender, 0.1 ms for each task at either end** | | | Chosen. No expected plan changes by it. |
 
 Charging the receivers' tasks was a mistake: they exist in any case, and broadcasts gave way to gathers of the large side.
 

@@ -113,13 +113,13 @@ public final class CostModel {
       case RequiredDistribution.Any _ ->
           throw new IllegalArgumentException("no exchange is needed for any distribution");
       case RequiredDistribution.Single _ ->
-          OperatorCosts.stage(cluster.slices(), 1, cluster.workers())
+          OperatorCosts.stage(cluster.slices(), 1)
               + of(OperatorCosts.route(rows), rows, distribution);
       case RequiredDistribution.Replicated _ ->
-          OperatorCosts.stage(1, cluster.workers(), cluster.workers())
+          OperatorCosts.stage(1, cluster.workers())
               + of(OperatorCosts.route(rows), rows, distribution);
       case RequiredDistribution.Routed routed ->
-          OperatorCosts.stage(cluster.slices(), routed.scheme().partitions(), cluster.workers())
+          OperatorCosts.stage(cluster.slices(), routed.scheme().partitions())
               + of(OperatorCosts.route(rows), rows, distribution);
     };
   }
@@ -143,8 +143,7 @@ public final class CostModel {
     Routing routing = Routing.hash(keys.stream().map(ColumnOrLiteral::type).toList());
     ColocationGroup group = groupFor(bytes);
     int slices = group.width(cluster.widths().clusterSlices());
-    int width =
-        widths.forKeys(keys.size(), slices).forHashes(bytes, slices, cluster.widths().narrowest());
+    int width = widths.forKeys(keys.size(), slices).forHashes(bytes, slices, cluster.widths().narrowest());
     List<RoutingPoint> bounds =
         slices == cluster.slices() ? cluster.sliceBounds() : Scheme.evenHashBounds(slices);
     return freshSchemes.computeIfAbsent(

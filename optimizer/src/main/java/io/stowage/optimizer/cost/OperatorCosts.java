@@ -52,10 +52,8 @@ public final class OperatorCosts {
    * gathered on few workers or goes through relays, so each worker makes or answers about one call.
    * The further calls of a large one cost less than its bytes.
    */
-  public static double stage(int senders, int receivers, int workers) {
-    return STAGE
-        + TASK * senders
-        + CALL * (Math.min(senders, workers) + Math.min(receivers, workers));
+  public static double stage(int senders, int receivers) {
+    return STAGE + TASK * senders + CALL * (senders + receivers);
   }
 
   public static double route(OutputEstimate rows) {

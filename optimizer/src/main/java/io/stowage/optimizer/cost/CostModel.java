@@ -119,7 +119,8 @@ public final class CostModel {
           OperatorCosts.stage(1, cluster.workers())
               + of(OperatorCosts.route(rows), rows, distribution);
       case RequiredDistribution.Routed routed ->
-          OperatorCosts.stage(cluster.slices(), routed.scheme().partitions())
+          OperatorCosts.stage(
+                  cluster.slices(), Math.min(routed.scheme().partitions(), cluster.workers()))
               + of(OperatorCosts.route(rows), rows, distribution);
     };
   }
@@ -143,7 +144,8 @@ public final class CostModel {
     Routing routing = Routing.hash(keys.stream().map(ColumnOrLiteral::type).toList());
     ColocationGroup group = groupFor(bytes);
     int slices = group.width(cluster.widths().clusterSlices());
-    int width = widths.forKeys(keys.size(), slices).forHashes(bytes, slices, cluster.widths().narrowest());
+    int width =
+        widths.forKeys(keys.size(), slices).forHashes(bytes, slices, cluster.widths().narrowest());
     List<RoutingPoint> bounds =
         slices == cluster.slices() ? cluster.sliceBounds() : Scheme.evenHashBounds(slices);
     return freshSchemes.computeIfAbsent(

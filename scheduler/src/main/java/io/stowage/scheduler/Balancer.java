@@ -41,7 +41,7 @@ final class Balancer<T> {
   private static final double BUSY_HELPERS_SHARE = 0.6;
 
   /** These two bound the cost of a search, whatever the size of the stage or the cluster. */
-  private static final int MOST_WORKERS_SEARCHED = 24;
+  private static final int MOST_WORKERS_SEARCHED = 64;
 
   private static final int MOST_TASKS_SEARCHED = 8;
 

@@ -32,7 +32,7 @@ These were reasoned, and not built.
 The three fuzzers of nights compare the tables with one session that runs the final files. Two of them also kill the command, cut its connections, compact tables and end their history (`NightFaults`), and accept no `stale` but for the four reasons.
 They found that the replay of an earlier date read the exports of later ones, since only the mended night's exports had been loaded. And a command that was killed between its own COPY and the replay of a later date's left that date reading the wrong file.
 Both were wrong answers. A third bug recorded the steps of a branch in the order of their ids, so a corrected COPY seemed newer than its reader, and the mend never ended.
-Their seeds are among `DatedNightsFuzzTest.ONCE_FAILED`.
+A fourth, again a wrong answer, let a job read its own old output through a view that the night had made. Their seeds are among `DatedNightsFuzzTest.ONCE_FAILED`.
 
 Twelve ordinary nights were each mended alone, after the next night, and after a stranger's append. All 36 ended as a first run on the corrected source does.
 

@@ -225,6 +225,7 @@ final class ScriptObjectUse {
   private void noteViews(List<SqlStatement> readings) {
     for (SqlStatement statement : readings) {
       if (statement instanceof SqlStatement.CreateView create) {
+        expanded.add(create.view());
         readings.stream().flatMap(this::reads).forEach(input -> link(create.view(), input));
       } else if (statement instanceof SqlStatement.CreateTableAs create
           && create.materializing().isPresent()

@@ -39,13 +39,13 @@ final class MaterializedSubplanVerifier {
   MaterializedSubplanVerifier(JobPlan plan, SummaryLimits limits) {
     this.limits = limits;
     if (!plan.materialized().isEmpty()) {
+      // A window and its summary have the very same scan, and so are one reader.
       plan.nodes()
-          .forEach(
-              node -> {
-                if (node.operator() instanceof MaterializedScan scan) {
-                  readers.merge(scan.outputId(), 1, Integer::sum);
-                }
-              });
+          .map(node -> node.operator())
+          .filter(MaterializedScan.class::isInstance)
+          .map(MaterializedScan.class::cast)
+          .distinct()
+          .forEach(scan -> readers.merge(scan.outputId(), 1, Integer::sum));
     }
   }
 

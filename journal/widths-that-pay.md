@@ -37,6 +37,9 @@ Our first version remembered only loads that needed more than the fewest slices.
 | Waiting for other loads to be planned | `scans` is sent only when an earlier table has been loaded. |
 | A command that reserves the width | A stored format and its expiry, where forgetting costs only one rewrite. |
 
+At scale 4 on 4 workers of 8 cores, the old rule ran 13 jobs after the load, which copied 728 MB beside the load's own 1,318. The new one ran none. A night's exchanges were 2,481 MB on 32 slices,
+and 2,456 and 2,538 on 8 and 16. On 600 stand-ins, loads at scales 5, 60, 660 and 1,650 started no background job either.
+
 A generated load now has a task for every 2 million rows, up to all the cluster's cores, instead of one for each slice.
 
 ## When a rewrite pays
@@ -60,6 +63,13 @@ The change of layout then keeps the files, and repair moves half of them. A tabl
 
 Holders compute the copies of the system's large tasks whenever they have cores to spare, and not only on full links. Tables of under 256 MB still move in one job, since a busy group cannot wait for repair.
 Writing the cut files straight to their new workers was rejected: repair would move them back, and joins would move rows meanwhile. Narrowing still writes the table in one job, since files that were only kept would keep their tasks.
+
+## Years of days
+A table of 1,095 days in 600 slices could not be copied, sorted or updated, since each task might write only its share of 250,000 files. We expected to need a rewrite by ranges. But a commit is already staged in pages and published once,
+and the catalog refuses pages that it has no room for. So a subpartitioned table may now have 4,000 values in each slice. On 600 stand-ins, a copy of 657,000 files took 43 s, SET SORTED BY 41 s and ALTER TYPE 31 s.
+The first try at the sort killed the catalog, which decoded the whole replaced version for each file that a worker asked about. That was mended before the limit rose.
+
+A file that holds several small days was not built: pruning, REPLACE SUBPARTITION and the conflicts of writers all rely on a file's one value. Instead a table with small days does not follow a much wider group.
 
 ## Load
 A group widened whenever its workers were busy, even with other groups' jobs. Now its own tasks must take a tenth of their cores. On 500 machines tasks had a fifth of a full machine, which two workers shared.

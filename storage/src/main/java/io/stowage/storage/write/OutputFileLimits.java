@@ -20,6 +20,12 @@ record OutputFileLimits(TablePartitioning partitioning, int destinations) {
   /** Each subpartition of each partition is a file, or several if memory is short. */
   private static final int MOST_FILES = 250_000;
 
+  /** A wide table may have more, so that ten years of days can be written again in one job. */
+  private static final int MOST_SUBPARTITIONS = 4000;
+
+  /** The coordinator and the catalog hold the list of them until the job has been published. */
+  private static final int MOST_FILES_OF_SUBPARTITIONS = 2_500_000;
+
   /** The catalog keeps each value in memory. */
   private static final int LONGEST_SUBPARTITION_TEXT = 256;
 
@@ -35,12 +41,17 @@ record OutputFileLimits(TablePartitioning partitioning, int destinations) {
         partitioning instanceof TablePartitioning.Partitioned routed
             ? Math.max(routed.partitions(), routed.slices().partitions())
             : partitioning.partitions();
-    if (exceedsShare(files, MOST_FILES, Math.max(filesPerValue, destinations))) {
+    int limit =
+        subpartition.isPresent()
+            ? Math.clamp(
+                (long) MOST_SUBPARTITIONS * filesPerValue, MOST_FILES, MOST_FILES_OF_SUBPARTITIONS)
+            : MOST_FILES;
+    if (exceedsShare(files, limit, Math.max(filesPerValue, destinations))) {
       String advice =
           subpartition.isPresent()
               ? "one for each subpartition in each partition; write fewer values at a time, or subpartition by a coarser expression"
               : "and rows this wide need many for each partition; write fewer rows at a time, or use fewer partitions";
-      throw exceeded("one job may write about %d files, %s".formatted(MOST_FILES, advice));
+      throw exceeded("one job may write about %d files, %s".formatted(limit, advice));
     }
     if (subpartition.isPresent()
         && Value.characters(subpartition.get()) > LONGEST_SUBPARTITION_TEXT) {

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -106,6 +107,17 @@ class TableWriterTest {
       assertThatThrownBy(() -> IntStream.range(0, 100).forEach(_ -> writer.write(numbers(1))))
           .hasMessageContaining("250000 files");
     }
+  }
+
+  @Test
+  void aSliceOfAWideTableTakesTenYearsOfDaysButNotAFileForEveryRow() {
+    Scheme wide = Scheme.hash(TYPES, 600);
+    var limits = new OutputFileLimits(new TablePartitioning.Partitioned(wide, List.of(0), wide), 1);
+    Optional<Value> day = Optional.of(new Value.Whole(1));
+
+    limits.requireRoomFor(day, 3652, 3652);
+    assertThatThrownBy(() -> limits.requireRoomFor(day, 5000, 5000))
+        .hasMessageContaining("2400000 files");
   }
 
   @Test

@@ -42,6 +42,12 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
    */
   private static final List<String> PARALLEL = List.of("-XX:+UseParallelGC", "-XX:SurvivorRatio=3");
 
+  /**
+   * The other collectors pause for about 0.3 s for each gigabyte that a core must collect, so beyond
+   * this a worker would fall silent. See journal/collector-pauses.md.
+   */
+  private static final long ROOMY_MEGABYTES_PER_CORE = 4096;
+
   private static final long TIGHT_MEGABYTES_PER_CORE = 256;
 
   /**
@@ -137,6 +143,9 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
   }
 
   private List<String> throughputCollector() {
+    if (budget.heap().megabytes() > ROOMY_MEGABYTES_PER_CORE * cores) {
+      return List.of("-XX:+UseG1GC");
+    }
     if (cores == 1) {
       return SERIAL;
     }

@@ -1,6 +1,6 @@
 # Noticing that a node is gone
 
-**In short.** A node is dead after six seconds in which no reachable coordinator has heard from it.
+**In short.** A node is dead after six seconds in which no reachable coordinator has heard from it. An ended process is dead sooner, and a paused worker [later](#paused-ended-or-gone).
 
 ## The problem
 A killed process refuses connections. A paused or cut-off one says nothing, and so does a healthy worker in a long task. Declaring a
@@ -76,5 +76,22 @@ workers must also have stopped vouching for it for 1.2 s. Their last word comes 
 **Measured** on four workers and two coordinators, on a machine with a load of about 100. A paused worker was silent after 1.91, 1.89 and 1.86 s, and responsive within 0.1 s of resuming.
 A killed coordinator was declared dead after 2.62, 2.39 and 2.93 s. With cordons and the dispatcher's use of them together, a long job ended under a rolling restart; neither was measured alone.
 
-**Not done.** A worker is still declared dead after 6 s, so a longer pause still costs its task outputs. Before that limit can rise, exchanges and copies must stop waiting for a silent peer,
-and workers do not yet learn who is silent. `UnreachableWorkerList` stays, since it judges links between workers, which heartbeats do not show.
+## Paused, ended or gone
+Death still came after 6 s, so a pause of 10 s lost a worker's task outputs, and an ended process was awaited for as long. One longer timeout would have made a destroyed machine's files wait for repair, and
+`bench faults detection` allows that verdict 15 s on a congested link. So a coordinator opens a TCP connection to a worker whose heartbeat is missing, and the answer decides.
+
+| The port | So | Dead after |
+|---|---|---|
+| Refuses | The process has ended | 1.2 s |
+| Gives no answer | The machine is gone or cut off | 6 s |
+| Accepts | The process is paused | 20 s, which is before its callers give it up |
+
+One acceptance counts for the whole silence, since a paused process's queue of connections fills up. Every coordinator that can be asked must agree, and one that can ask none does not believe refusals, which may be its own firewall's.
+A whole virtual machine that is frozen gives no answer, and so is still dead after 6 s.
+
+A worker is now silent when its heartbeat is half a second overdue, and not a second. Where heartbeats are often late, that would raise false alarms. So the limit is also half a second beyond the gap that 97% of the cluster's recent heartbeats kept.
+
+**Measured** once, on 24 workers that ran 317 jobs in 70 s on a machine with a load of 160. None was called silent. Three pauses were then noticed after 1.3, 0.6 and 1.0 s, and after 10 s each worker went on as the same incarnation.
+A killed worker was dead after 1.6 s. No job failed.
+
+`UnreachableWorkerList` stays as a part of `WorkerHealthTracker`, since it judges links between workers and disks, which heartbeats do not show. [Speed](worker-speed.md) is the other part.

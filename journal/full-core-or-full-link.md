@@ -1,0 +1,43 @@
+# Telling a full core from a full link
+
+## The problem
+[On 500 machines](target-mix-on-500-machines.md) with free links, starved workers spent a fifth of their time in the entropy coder, and 8 to 15% computing copies. [Flow control](flow-control.md) timed whole calls, with the peer's queue,
+coding and sync. So a full core shrank the windows and raised the link's pressure, and the worker then spent more of that core on saving bytes.
+
+## The design
+A server says for how long it has held a call, and `WireStopwatch` takes that from the time between the caller's I/O thread sending and receiving. `WireDelay` judges from the rest whether the link has a queue.
+While it may have, everything works as before. Once it has proved free, the windows learn only from the wire, a backlog is no pressure, and nothing is coded harder or computed twice.
+
+The kernel's round-trip times would be exact, but Netty's portable transport does not give them. That was not built.
+
+## What each try gained
+Eight workers shared two cores, on a machine with a load of 50 to 70, and ran groupings of 8 million rows for 45 s from a cold start. Each ran once, and the other load changed, so trust the counts more than the times.
+
+| Rule | Transfers that met a link at its limit | Transfers for a job | Workers' processor time for a job |
+|---|---|---|---|
+| The whole delay, as before | 100% | 1,111 | 20.5 s |
+| The wire's delay, by its arithmetic mean | 17% | 116 | 7.7 s |
+| The wire's delay, by its geometric mean | 5% | 86 | 4.3 s |
+
+An I/O thread that has no core, or whose process collects garbage, still makes a whole window of requests seem late. Those end together, so they now count as one.
+
+The geometric mean went too far on links of 12 Mbit/s: a third to a half of the downloads took their link for free. We recorded every transfer of a night that began on free links and went on over capped ones, and replayed the record under about 500 settings.
+
+| Rule | Taken for slow on free links | Taken for slow on capped links |
+|---|---|---|
+| As above, if either direction is slow | 16% | 98.5% |
+| **Each delay weighted by its share of the whole call; slow from 40 ms until 4** | 6% | 98.8% |
+| Half the weight for each transfer, and slow from 70 ms | 0% | 91%, and never if the window settles below that |
+
+The constants were chosen on that one record. The last row would keep the invariant, that a free link is never at its limit, at the cost of capped links. So the invariant is **not quite met**: on a machine that is
+overloaded four times, a few transfers in a hundred still misjudge their link. So may a new worker's first few, since a link counts as possibly slow until it has proved quick.
+
+## Capped links
+These runs, of 60 jobs on eight workers at 12 Mbit/s, used the geometric mean without the last changes. They settle nothing, since idle cores decide how much is coded and computed, and other programs had the cores.
+
+| The machine's load | Before, jobs an hour | After |
+|---|---|---|
+| About 70, and not recorded for each run | 6,383 | 4,137 |
+| 125 to 145 | 3,221 | 3,259 |
+
+The first pair led to the replay, and to letting one slow direction decide for both.

@@ -15,7 +15,7 @@ Only the chosen signals were built. The others were rejected by reasoning.
 | **The kernel's count of a task thread's time running and waiting to run,** with the time that the host steals | Exact for other programs and quotas. A queue of the worker's own tasks does not count. It misses a stopped process, and needs Linux. |
 | **The processor time of a fixed piece of native work** | Compares processors, whatever the jobs and however cold the JVM |
 | **How late a sleeping thread wakes** | Shows stalls even without work. The sleeps are random, since a fixed period can fall in step with the stalls. |
-| **The heartbeats' round trip** | Shows a bad network. It is ignored while the link is busy. |
+| **The heartbeats' round trip** | Shows a bad network. It counts only after five seconds in which the link carried no rows. |
 
 A slow worker gets no tasks, so it computes for a tenth of each second in their place. Forgetting the verdict after a while would have made it swing, and trials on all idle workers would cost 600 of them 60 cores.
 
@@ -32,6 +32,7 @@ Eight workers shared four cores, on a machine with a load of about 140. Each cas
 - We first averaged each worker's share and then compared the averages. When the whole machine got busier, the workers that had tasks were compared with the old shares of idle ones, and were called slow.
   Now each share is compared with the median of its own second, and the differences are averaged.
 - Shares were cut off at a tenth, so that one bad second would not count for much. On a machine where the median was a fifth, that hid everything. The limit is now relative.
+- Round trips were first ignored only under the link's pressure. Small jobs fill a link of 2 Mbit/s without raising that, so its worker was called slow, and `SlowNetworkTest` failed on the repeated tasks.
 - The median of a new worker's first timings of the fixed work once made it slow. Other threads only ever add to that time, so the quickest runs count now.
 
 ## Writes and repair

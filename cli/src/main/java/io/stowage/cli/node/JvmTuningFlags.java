@@ -43,8 +43,8 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
   private static final List<String> PARALLEL = List.of("-XX:+UseParallelGC", "-XX:SurvivorRatio=3");
 
   /**
-   * The other collectors pause for about 0.3 s for each gigabyte that a core must collect, so beyond
-   * this a worker would fall silent. See journal/collector-pauses.md.
+   * The other collectors pause for about 0.3 s for each gigabyte that a core must collect, so
+   * beyond this a worker would fall silent. See journal/collector-pauses.md.
    */
   private static final long ROOMY_MEGABYTES_PER_CORE = 4096;
 

@@ -60,6 +60,14 @@ final class WorkerSpeedEstimator {
 
   private static final double TASK_SECONDS = 0.05;
 
+  /**
+   * A round trip rests on so many heartbeats, in each of which a quiet link has sent less than
+   * this.
+   */
+  private static final int QUIET_BEATS = 5;
+
+  private static final long QUIET_BYTES = 32 << 10;
+
   private static final class Evidence {
     final long incarnation;
 
@@ -71,7 +79,11 @@ final class WorkerSpeedEstimator {
 
     WorkerPace latest = WorkerPace.UNKNOWN;
     boolean isCounted;
-    boolean linkIsBusy;
+    long sentBytes;
+
+    /** The heartbeats since its link last carried rows. */
+    int quietBeats = QUIET_BEATS;
+
     boolean slow;
 
     Evidence(long incarnation) {
@@ -119,7 +131,10 @@ final class WorkerSpeedEstimator {
     }
     if (known.incarnation == incarnation) {
       known.latest = load.pace();
-      known.linkIsBusy = load.link().isBusy();
+      long sent = load.activity().sentBytes() - known.sentBytes;
+      boolean carriesRows = load.link().isBusy() || load.transferring() || sent > QUIET_BYTES;
+      known.quietBeats = carriesRows ? 0 : Math.min(QUIET_BEATS, known.quietBeats + 1);
+      known.sentBytes += sent;
       known.isCounted = false;
     }
   }
@@ -171,9 +186,10 @@ final class WorkerSpeedEstimator {
             ? typical.reference() / pace.referenceSeconds()
             : 1;
     double waking = (CALL_SECONDS + typical.wake()) / (CALL_SECONDS + pace.wakeSeconds());
-    // On a busy link heartbeats wait behind rows. That is a queue, and not slowness.
+    // Heartbeats wait behind rows, even on a link without pressure. That is a queue, and not
+    // slowness.
     double calling =
-        own.linkIsBusy
+        own.quietBeats < QUIET_BEATS
             ? 1
             : (TASK_SECONDS + typical.roundTrip()) / (TASK_SECONDS + pace.roundTripSeconds());
     double computing = share * processor;

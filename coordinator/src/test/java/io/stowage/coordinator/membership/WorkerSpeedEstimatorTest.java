@@ -125,6 +125,10 @@ class WorkerSpeedEstimatorTest {
     link = new NetworkLinkLoad(1);
     pass(1, paces);
     assertThat(estimator.slowWorkers()).containsExactly(id(0));
+
+    link = NetworkLinkLoad.IDLE;
+    pass(4, paces);
+    assertThat(estimator.slowWorkers()).containsExactly(id(0));
   }
 
   @Test

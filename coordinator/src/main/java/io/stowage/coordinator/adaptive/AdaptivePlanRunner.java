@@ -32,6 +32,7 @@ import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.protocol.engine.AttemptExecution;
@@ -132,10 +133,14 @@ public final class AdaptivePlanRunner {
             context.clock(),
             context.firstTask(),
             progress);
+    // A second layout lies on the first two members of a copyset. A third writer would add a copy.
+    boolean writesLayout =
+        plan.root().operator() instanceof TableWrite root
+            && SecondLayout.isStoredName(root.write().table());
     dispatcher
         .taskPlacement()
         .footprint()
-        .expect(WorkEstimate.of(plan, data), thresholds.briefWork());
+        .expect(WorkEstimate.of(plan, data), writesLayout ? Duration.ZERO : thresholds.briefWork());
     counter =
         new InPlaceRowCounter(
             data, dispatcher, thresholds.relayLimits(), () -> nextOtherId++, this::count);

@@ -67,6 +67,18 @@ Two workers of one cluster for each row, in milliseconds for a job and a worker,
 
 None gained. Every worker compiles about 4,000 methods, and the JDK's cache cannot hold compiled code.
 
+**The compilers then ate the whole gain of `night-1`.** On a quiet machine it took 349 ms a job against 339, of which they had 32% against 17%. A method that was hot in the training is optimized only when
+its calls are first counted up, which is after 2,048. For code that runs once for a task, that fell among the timed jobs. Jobs 401 to 800, in two runs with the variants on other nodes:
+
+| Counted up after | A worker | A coordinator, of two |
+|---|---|---|
+| 2,048 calls | 26.3 + 8.5; 24.0 + 8.6 | 20.4 + 6.9; 18.3 + 6.8 |
+| 512 | 26.4 + 8.5 | |
+| **128** | 25.5 + 7.1; 22.7 + 6.2 | 18.7 + 6.4; 17.4 + 4.7 |
+| 16,384 | 28.0 + 7.1 | |
+
+It compiles the same methods earlier, so only nodes with four cores do it.
+
 ## Syncs
 A copy synced its bytes, its folder, and [the number of its attempt](bugs/raft-stray-file-stops-catalog.md). That number now travels in an extended attribute of the folder, which the folder's sync covers.
 The file `witnessed` is still written, so earlier stores open as they are. A file system without such attributes gets the third sync as before.

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
  * measurements.
  */
 record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean training) {
-  /** A coordinator with this many cores has one to spare for the optimizing compiler. */
-  private static final int CORES_OF_A_BUSY_COORDINATOR = 4;
+  /** A node with this many cores has one to spare for the optimizing compiler. */
+  private static final int CORES_TO_SPARE_ONE = 4;
 
   /** A catalog member with this many serves a large cluster. */
   private static final int CORES_IN_A_LARGE_CLUSTER = 8;
@@ -35,6 +35,13 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
    */
   private static final List<String> MODEST_INLINING =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
+  /**
+   * A method that was hot in the training is optimized when its calls are first counted up, which
+   * is otherwise after 2,048. So a node with cores to spare has that behind it sooner.
+   */
+  private static final List<String> TRAINED_METHODS_EARLY =
+      List.of("-XX:Tier2InvokeNotifyFreqLog=7");
 
   /**
    * Large survivor spaces let a job's hash tables and task outputs die in the young generation, as
@@ -98,8 +105,8 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
   private List<String> compilers() {
     return switch (role) {
       case COORDINATOR ->
-          training || (cores >= CORES_OF_A_BUSY_COORDINATOR && !budget.isSmall())
-              ? MODEST_INLINING
+          training || (cores >= CORES_TO_SPARE_ONE && !budget.isSmall())
+              ? bothCompilers()
               : QUICK_COMPILER_EARLY;
       // AOTReplayTraining warms a node up from its cache's profiles, without which a worker cost 6%
       // more. It is off because the catalog is trained with the quick compiler, with which those
@@ -109,8 +116,14 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
               ? QUICK_COMPILER_EARLY
               : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))
                   .toList();
-      case WORKER -> budget.isSmall() ? QUICK_COMPILER_ONLY : MODEST_INLINING;
+      case WORKER -> budget.isSmall() ? QUICK_COMPILER_ONLY : bothCompilers();
     };
+  }
+
+  private List<String> bothCompilers() {
+    return training || cores < CORES_TO_SPARE_ONE
+        ? MODEST_INLINING
+        : Stream.concat(MODEST_INLINING.stream(), TRAINED_METHODS_EARLY.stream()).toList();
   }
 
   private List<String> collector() {

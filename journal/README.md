@@ -46,6 +46,10 @@ The entries also use these terms:
 - [Reading real plans](plans.md). Estimates and costs were corrected by comparing them with the measured rows and times of 62 queries.
 - [Iceberg's buckets and order](iceberg-buckets.md). Each bucket is an interval of a hash function, and every claim that a plan relies on is checked to the file's last row.
 - [Rules that add operators](added-operators.md). A transformed plan gives way to the plain one where the byte bound cannot be proven.
+- [Kept layouts](kept-layouts.md). FULL JOIN, lateral VALUES, DISTINCT ON and WITH used to lose them.
+- [Folded joins](folded-joins.md). The inputs of a join that multiplies are aggregated inside the task.
+- [Group-joins](group-joins.md). Aggregating before a join that moves nothing, and the costs that were tried for it.
+- [Idioms that scale](scaling-idioms.md). Eight were quadratic.
 
 ### Execution
 - [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
@@ -69,6 +73,10 @@ The entries also use these terms:
 - [The hash table](hash-table.md). Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
 - [Sorting](sort.md). Only the bits that vary in the keys are packed and radix-sorted, and merging uses the same sort.
 - [Windows](window.md). One paged implementation serves partitions of any size, at a constant cost for each row of a sliding frame.
+- [Spread windows](spread-windows.md). A large window runs in many tasks.
+- [Five kernels](five-kernels.md). Small changes to filters, joins and sums.
+- [The fixed cost of a job](fixed-cost-of-a-job.md). The coordinator's compiler, small jobs in the training, and the syncs of a copy.
+- [The collector's pauses](collector-pauses.md), beside its throughput.
 - [Operator speed](operator-speed.md). Aggregates reuse their tables and use buckets for nearly distinct keys, because allocation cost more than joins and sorts.
 - [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
 - [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
@@ -77,6 +85,7 @@ The entries also use these terms:
 - [Earlier builds on many machines](earlier-runs-at-scale.md). An hour on 600 workers, 97 capped machines, and the failure on 1,000.
 - [The target's mix on 260 machines](target-mix-on-260-machines.md). Slow machines collapsed under their callers' connections, and still set the tail.
 - [The target's mix on 500 machines](target-mix-on-500-machines.md). No answer was wrong, but jobs waited for the slowest machine, and pauses were taken for deaths.
+- [Where the night's time goes](where-the-time-goes.md), on 600 workers: the limit, the phases, the tails and their causes.
 - [Fewer slices on a small cluster](slices-on-small-clusters.md). A task and a file for each core cost small jobs more than their rows.
 - [Pools, priorities and deadlines](pools.md). One tree of decaying service orders them all, and large jobs leave places to small ones.
 - [Stealing tasks, and keeping finished work](kept-work.md). Idle holders take unstarted tasks, and a takeover adopts each task that it would send unchanged.
@@ -141,6 +150,7 @@ The entries also use these terms:
 - [Restarting while another member is down](member-exclusion.md). Members first promise each other to commit nothing with the absent one.
 - [Deadlines and progress](progress-deadlines.md). A call's deadline starts again while its bytes move.
 - [Faults on real members](catalog-faults.md). Members run as processes under pauses, kills and damaged files, because the models have no Ratis in them.
+- [What the catalog costs](catalog-costs.md), for a job, a commit and an idle minute.
 - [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
 - [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
 - [Cluster versions](versions.md). A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.
@@ -160,6 +170,11 @@ The entries also use these terms:
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it. It is silent after one, and may be cordoned.
 - [The cost of a fault](cost-of-a-fault.md). A fault costs the work that was on that worker, and nothing else.
 - [Silent peers](silent-peers.md). Fetches and copies turn away from a silent worker.
+- [Workers' speed](worker-speed.md). Knowing which are slow, and not waiting for their copies.
+- [A full core or a full link](full-core-or-full-link.md). Only the time on the wire tells.
+- [One scheduler](one-scheduler.md). A task moves to whichever holder would end it sooner: for nothing, by a recall or by a hedge.
+- [Fan-out](fan-out.md). A job runs on as few quick workers as its work deserves.
+- [Widths that pay](widths-that-pay.md). How wide a group is, and when a table is written again.
 - [Placement that follows the data](placement-groups.md). Tables that are used together share a few copysets, as many as their bytes call for. The group is a value in each table's slices.
 - [Splits](splits.md). Stages are cut into about a second's work, which any holder can take and a takeover can keep.
 - [Cutting splits](cutting-splits.md). Large tasks are cut by rows, by keys that every holder finds in the same file, or by finer hashes.
@@ -186,7 +201,8 @@ The entries also use these terms:
 - [Declared batches](declared-batches.md). The client says where a batch ends.
 - [Nights in turn](nights-in-turn.md). A mended night may read nothing that a later one has written.
 - [Receipts for nights](night-receipts.md). A done job is judged by what the catalog recorded.
-- [Exports belong to their night](night-exports.md). They are recorded before they are written. The entry also plans a record of nights, and mending by replay.
+- [Exports belong to their night](night-exports.md). They are recorded before they are written.
+- [Mending nights](night-mending.md). The catalog records each night, and a mend rewinds its tables on a private branch and replays. It replaces the planner of the entries on reruns, turns, receipts and exports.
 
 ### Testing
 - [Fuzzing SQL](sql-fuzzing.md). Random queries that have exactly one answer are compared with PostgreSQL, and shrunk through the choices that generated them.
@@ -226,7 +242,7 @@ The entries also use these terms:
 - The simulation's pauses, false alarms, cordons and orderly stops have changed the schedule of each seed. The planted bugs have not been run since, and no test requires that those four events occur.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `AccessControl`, `ExpressionAstBuilder`, `NumericVector`, `TaskDispatcher` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `AccessControl`, `ExpressionAstBuilder`, `NumericVector` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
@@ -254,7 +270,7 @@ The entries also use these terms:
 
 ### Second layouts in the search
 - A [stored join](stored-joins.md#what-is-left) has two tables and no remainder, so tables that change between every two runs get none.
-- The rows of a layout's omitted keys are found by scanning the table. A window still sends a hot key to one task, which can use [only its own worker's idle cores](idle-cores.md).
+- The rows of a layout's omitted keys are found by scanning the table.
 - The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
 ### Choosing layouts

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.node;
 
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.job.JobFilter;
@@ -48,8 +47,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 
 /** A running coordinator: its catalog client, its cluster membership, and its jobs. */
 public final class CoordinatorNode implements AutoCloseable {
@@ -243,13 +242,13 @@ public final class CoordinatorNode implements AutoCloseable {
                   .ifPresent(oldest -> localActivity.keepPlansFrom(oldest.id()));
               return Duration.ofMinutes(1);
             }));
-    var viewsAreBound = new CountDownLatch(1);
+    var viewsAreBound = new CompletableFuture<Boolean>();
     tasks.add(
         new PeriodicTask(
             "binding views again",
             () -> {
               new ViewRebinder(catalog).run();
-              viewsAreBound.countDown();
+              viewsAreBound.complete(true);
               // A catalog that is restored from an older backup migrates while this node runs.
               return HISTORY_INTERVAL;
             }));
@@ -267,7 +266,10 @@ public final class CoordinatorNode implements AutoCloseable {
     localActivity.watchRepairs(started.replicaMaintenance()::repairsUnderWay);
     tasks.forEach(PeriodicTask::start);
     warm.join();
-    var _ = Uninterruptibles.awaitUninterruptibly(viewsAreBound, LONGEST_WAIT_FOR_VIEWS);
+    var _ =
+        viewsAreBound
+            .completeOnTimeout(false, LONGEST_WAIT_FOR_VIEWS.toMillis(), TimeUnit.MILLISECONDS)
+            .join();
     if (!running.complete(started)) {
       started.close();
     }

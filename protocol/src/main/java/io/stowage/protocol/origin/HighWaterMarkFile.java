@@ -57,7 +57,8 @@ public final class HighWaterMarkFile {
    */
   public void raiseWithNextSyncOf(Path folder, long number) {
     if (number > Math.max(synced, inAttribute)) {
-      write(number, !copyTo(folder, number));
+      // The attribute counts only beside a file that has been synced once.
+      write(number, !copyTo(folder, number) || synced == 0);
     }
   }
 

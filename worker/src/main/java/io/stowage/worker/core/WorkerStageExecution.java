@@ -158,11 +158,7 @@ final class WorkerStageExecution {
                 .toList(),
             atLeast);
     return new SurrenderedTasks(
-        given.stream().map(Task::id).toList(),
-        given.stream()
-            .map(inputs::charge)
-            .mapToLong(it -> it.wireBytes() - it.localWireBytes())
-            .sum());
+        given.stream().map(Task::id).toList(), given.stream().mapToLong(inputs::discard).sum());
   }
 
   /** A task whose input has arrived may stream the rest, so none such may be unfinished. */

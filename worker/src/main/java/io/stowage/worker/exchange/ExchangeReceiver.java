@@ -182,6 +182,19 @@ final class ExchangeReceiver implements CloseableResource {
     return new TaskCounters(0, 0, 0, exchange.onlyRelays(task) ? 0 : shuffled, wire, local, 0);
   }
 
+  /** What was fetched for this task alone. Its other blocks are still with their senders. */
+  long fetchedBytes(Task task) {
+    return exchange.isBroadcast()
+        ? 0
+        : partitions(task).stream()
+            .mapToLong(
+                it ->
+                    it instanceof ReceivedShufflePartition.Downloaded remote
+                        ? remote.fetchedBytes()
+                        : 0)
+            .sum();
+  }
+
   /** Frees the input of a task that has succeeded, unless another task reads it too. */
   void release(Task task) {
     ShuffleReceiveBuffer buffer = inputOf(task).buffer();

@@ -132,6 +132,11 @@ sealed interface ReceivedShufflePartition {
       Arrays.fill(wireSizes, arrived, wireSizes.length, 0);
     }
 
+    /** What has crossed the network so far. */
+    synchronized long fetchedBytes() {
+      return queryBytes + Arrays.stream(wireSizes, 0, arrived).asLongStream().sum();
+    }
+
     /** The announced size of this block and all later ones. */
     long bytesFrom(int block) {
       return bytesFrom[block];

@@ -162,6 +162,12 @@ public final class StageShuffleInputs implements CloseableResource {
         .reduce(new TaskCounters(0, 0, spilled, 0, 0, 0, 0), TaskCounters::plus);
   }
 
+  /** Frees the input of a task that will run elsewhere, and returns the bytes fetched in vain. */
+  public long discard(Task task) {
+    receivers.values().forEach(receiver -> receiver.release(task));
+    return receivers.values().stream().mapToLong(receiver -> receiver.fetchedBytes(task)).sum();
+  }
+
   private ExchangeReceiver receiver(int node) {
     return Objects.requireNonNull(receivers.get(node), "only an exchange reads another's pieces");
   }

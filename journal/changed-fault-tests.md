@@ -323,3 +323,14 @@ and `DatedNightsFuzzTest` requires mended rounds. `CopyLoadBudget`'s use by the 
 | `bench faults detection`, and the scripts in `scripts/bugs` | Their clusters have `-Dstowage.spreadJobs=true`, for the same reason. The other fault runs keep the default. | As strict |
 | `TransactionsTest.aTransactionIsNotContinuedAfterItsCoordinatorWasDeclaredDead` | It waits for the third copies of its table, and then requires equal counts of replicas, and not only the same workers. | Stricter |
 | `CopysetLoadBalancerTest` | Its cases are in `JobFootprintTest`, with the same limit for a dead worker's share. A long queue now repels jobs sooner. | As strict |
+
+A model that wrote none of these changes read them, and agreed with the four verdicts. It also found these, which had not been recorded. It did not read `NightChangesTest` and `NightInputsTest`, or the deleted `NightHistoryTest` and `UnseenSubpartitionsTest`.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `MembershipServiceTest.aWorkerThatOnlyOtherCoordinatorsHearIsNotSilentForEver` | 24 ticks where it had 13 | Weaker, as P49 now is: a paused worker has 20 s and not 6. So the pauses of `bench faults`, of at most 14 s, no longer cause deaths. |
+| `history-huge-change-holds-up-catalog.py` | Deleted, for a test that counts allocations | Weaker, so it is back with the same checks |
+| `SimulatedFleet`'s check against needless reruns | It exempts outputs on lagging holders | Follows the product, and is unchanged without slow workers |
+| `RegroupingScenario` | Odd seeds widen in steps | Half as many seeds widen in one job |
+| `SimulatedCluster`, `TransportShims`, `AdverseConditionsGenerator` | They draw more random numbers | As strict, but old seeds give other runs |
+| The tests of nights | They expect a mend where they expected `stale`. `aJobThatAnotherRunSendsTooEarlyIsNotLost` has another race in its place, and `aNightWhoseBeginningHasLeftTheHistoryIsRefused` is gone with that history. | Not confirmed to cover those two cases |

@@ -160,6 +160,27 @@ class ScalingIdiomsTest {
   }
 
   @Test
+  void aWidePivotDoesNotOverflowOnRowsThatNoCellAsksFor() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE spans AS SELECT 99 * sign(i)::int AS k, INTERVAL '170000000 years' AS v FROM generate_series(0, 2) g(i)");
+    same(
+        "SELECT %s FROM spans"
+            .formatted(listed(24, k -> "sum(CASE WHEN k = " + k + " THEN v END)")),
+        "SELECT %s FROM spans WHERE k = 0"
+            .formatted(listed(24, k -> k == 0 ? "sum(v)" : "sum(v) FILTER (WHERE k < 0)")));
+  }
+
+  @Test
+  void aFilterKeepsABranchOfALateralUnionFromFailing() throws InterruptedException {
+    fixture.run("CREATE TABLE u AS SELECT 1 AS k, 'bad' AS t");
+    String rows = "(SELECT 'a', k UNION ALL SELECT 'b', t::int) v (n, y) WHERE n = 'a'";
+    same("SELECT y FROM u, LATERAL " + rows, "SELECT k FROM u");
+    same(
+        "SELECT m FROM u, LATERAL (SELECT max(y) AS m FROM %s) s".formatted(rows),
+        "SELECT k FROM u");
+  }
+
+  @Test
   void manyDistinctCountsShareTheirColumns() throws InterruptedException {
     IntFunction<String> value =
         k -> (k % 2 == 0 ? "day %% %d" : "left(zip, %1$d %% 5) || id %% %1$d").formatted(k + 2);

@@ -216,8 +216,11 @@ record QueryBinder(StatementBindingContext context) {
       }
       rows.add(terms);
     }
+    var list =
+        values.token().locateErrors(() -> new ValuesAndSeriesPlanner(context.ids).values(rows));
+    context.subqueries.noteValuesList(list.plan());
     return BoundQuery.orderedByRest(
-        values.token().locateErrors(() -> new ValuesAndSeriesPlanner(context.ids).values(rows)),
+        list,
         IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
         RelationOrder.Ties.NONE);
   }

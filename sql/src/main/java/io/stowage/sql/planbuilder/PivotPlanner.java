@@ -10,8 +10,10 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.ConditionalFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -112,9 +114,29 @@ final class PivotPlanner {
         .filter(
             most ->
                 most.getValue().size() >= FEWEST_CELLS
-                    && calls.stream().allMatch(TwoLevelAggregateSplitter::combinesExactly))
+                    && calls.stream().allMatch(PivotPlanner::canSplit))
         .map(most -> inTwoLevels(keys, calls, most.getKey(), most.getValue()))
         .orElseGet(() -> input.add(Aggregate.of(keys, calls)));
+  }
+
+  /** The first level also sums rows that no cell asks for, and a sum of INTERVALs may overflow. */
+  private static boolean canSplit(AggregateCall call) {
+    DataType type = call.output().type();
+    return TwoLevelAggregateSplitter.combinesExactly(call)
+        && (call.function() != AggregateFunction.SUM
+            || type.isInteger()
+            || type instanceof NumericType);
+  }
+
+  /** The call for a cell's first level, whose sum must not overflow a BIGINT either. */
+  private AggregateCall widened(AggregateCall call) {
+    return call.function() == AggregateFunction.SUM && call.output().type().isInteger()
+        ? new AggregateCall(
+            input.ids().fresh("sum", NumericType.PLAIN),
+            call.function(),
+            call.argument(),
+            call.filter())
+        : call;
   }
 
   private LogicalPlanBuilder inTwoLevels(
@@ -135,7 +157,9 @@ final class PivotPlanner {
                         List.of(cell.call().function(), cell.call().output().type(), cell.value()),
                         _ ->
                             levels.part(
-                                cell.call(), cell.value().map(input::column), Optional.empty())))
+                                widened(cell.call()),
+                                cell.value().map(input::column),
+                                Optional.empty())))
             .toList();
     input.add(
         Aggregate.of(
@@ -150,7 +174,7 @@ final class PivotPlanner {
                   parts.get(i).type(),
                   cell.test(group),
                   parts.get(i),
-                  cell.otherwise())));
+                  TypeCoercion.to(cell.otherwise(), parts.get(i).type()))));
     }
     return input.add(Aggregate.of(keys, levels.second)).extend(levels.finalProjections);
   }

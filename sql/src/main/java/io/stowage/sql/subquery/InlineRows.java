@@ -68,6 +68,20 @@ final class InlineRows {
         && plan.nodes().filter(node -> node.inputs().isEmpty()).count() <= MOST_ROWS;
   }
 
+  /**
+   * Whether a plan is inline and all its rows may be computed before any filter above them. As in
+   * PostgreSQL, a filter keeps a branch of a written UNION ALL from failing, but no row of VALUES.
+   */
+  static boolean canCompute(LogicalPlan plan, SubqueryPlaceholders calls) {
+    return isInline(plan)
+        && plan.nodes()
+            .noneMatch(
+                node ->
+                    node.operator() instanceof UnionAll union
+                        && !calls.isValuesList(union)
+                        && calls.risk(node).matters());
+  }
+
   /** Whether an inline plan has a row for every outer row. */
   static boolean isNeverEmpty(LogicalPlan plan) {
     return !(plan.operator() instanceof Filter)

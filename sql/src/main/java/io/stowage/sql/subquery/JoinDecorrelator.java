@@ -91,11 +91,11 @@ final class JoinDecorrelator {
         joinLateral(rows, right.input(), guard);
         decorrelator.filter(rows, filter.condition());
       }
-      case UnionAll _ when guard.isEmpty() && InlineRows.isInline(right) ->
+      case UnionAll _ when guard.isEmpty() && InlineRows.canCompute(right, calls) ->
           inline(rows).expand(right);
       case Aggregate aggregate
           when aggregate.keys().isEmpty()
-              && InlineRows.isInline(right.input())
+              && InlineRows.canCompute(right.input(), calls)
               && aggregate.calls().stream().allMatch(InlineRows::canTotal) ->
           inline(rows).total(aggregate, right.input(), guard);
       case Aggregate aggregate when aggregate.keys().isEmpty() ->

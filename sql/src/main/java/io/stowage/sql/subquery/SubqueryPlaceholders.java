@@ -11,6 +11,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
+import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.planbuilder.ColumnIdAllocator;
@@ -21,6 +22,7 @@ import io.stowage.sql.rewrite.draft.OperatorExpressions;
 import io.stowage.sql.subquery.ParameterizedSubquery.Answer;
 import io.stowage.sql.typing.BoundExpression;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -45,6 +47,7 @@ public final class SubqueryPlaceholders {
   private final Map<Column, SubqueryCall> calls = new HashMap<>();
   private final Map<Integer, RuntimeErrorRisk> risksOfShared = new HashMap<>();
   private final IdentityHashMap<LogicalPlan, Summary> summaries = new IdentityHashMap<>();
+  private final Set<UnionAll> valuesLists = new HashSet<>();
 
   /** A subquery, and a value for each of its parameters. */
   record SubqueryCall(ParameterizedSubquery subquery, List<Expr> arguments) {}
@@ -178,6 +181,17 @@ public final class SubqueryPlaceholders {
   /** From now on, a scan of this shared subplan counts as able to fail. */
   void noteRisk(MaterializedScan scan, RuntimeErrorRisk risk) {
     risksOfShared.put(scan.outputId(), risk);
+  }
+
+  /** Notes the plan of a VALUES list, which looks like that of a UNION ALL. */
+  public void noteValuesList(LogicalPlan plan) {
+    if (plan.operator() instanceof UnionAll union) {
+      valuesLists.add(union);
+    }
+  }
+
+  boolean isValuesList(UnionAll union) {
+    return valuesLists.contains(union);
   }
 
   public RuntimeErrorRisk risk(LogicalPlan plan) {

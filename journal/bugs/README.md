@@ -655,6 +655,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`job-compact-does-not-erase`](job-compact-does-not-erase.md). COMPACT left deleted rows on disk.
 - [`job-compact-fails-on-dropped-join`](job-compact-fails-on-dropped-join.md). COMPACT failed if a stored join was dropped meanwhile.
 - [`job-compact-files-share-no-holder`](job-compact-files-share-no-holder.md). COMPACT failed for good if no worker had all the files of one task.
+- [`job-compact-misses-late-copies`](job-compact-misses-late-copies.md). COMPACT just after a write left two files in a slice.
 - [`job-compact-misses-renamed-rewritten-partner`](job-compact-misses-renamed-rewritten-partner.md). COMPACT leaves deleted rows in a stored join whose partner has been both renamed and rewritten.
 - [`job-compact-misses-stored-joins`](job-compact-misses-stored-joins.md). COMPACT left deleted rows in a stored join, within a transaction or after a rename.
 - [`job-compact-then-rename-keeps-rows`](job-compact-then-rename-keeps-rows.md). If a transaction compacts a table and then renames or moves it, a stored join of another table keeps the deleted rows on disk.

@@ -80,7 +80,12 @@ record CompactStatementPlanner(
   }
 
   private AttemptResult run(AttemptContext context, Table table) throws InterruptedException {
-    TableManifest whole = context.input(statement.table());
+    TableManifest pinned = context.input(statement.table());
+    // The files of a second layout get no third copy.
+    TableManifest whole =
+        statement.secondLayout().isPresent()
+            ? pinned
+            : ThirdCopyAwaiter.await(pinned, catalog, context.topologyAtStart());
     TableManifest input = whole.part(TablePart.filesOf(statement.secondLayout()));
     TableGoals stated = catalog.call(new CatalogQuery.ReadGoals(statement.table()));
     TableGoals goals =

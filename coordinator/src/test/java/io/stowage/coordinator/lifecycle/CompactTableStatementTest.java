@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJob;
 import io.stowage.model.table.DataFile;
@@ -17,7 +19,9 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +63,65 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     assertThat(after.table().layoutVersion()).isEqualTo(before.table().layoutVersion());
     assertThat(after.table().dataVersion()).isEqualTo(before.table().dataVersion());
     assertThat(List.of(client.run(TOTALS), client.run(PARTITIONS))).isEqualTo(answers);
+  }
+
+  @Test
+  void filesWhoseThirdCopiesAreReportedLateAreMergedToo() {
+    makeT("UNPARTITIONED PARTITIONS 1");
+    InMemoryTestCluster.eventually(
+        () -> client.run("SELECT min_copies FROM system.tables").equals("3"));
+    List<WorkerId> home = cluster.manifest("t").files().getFirst().holders();
+    List<ReplicaReport> late = new CopyOnWriteArrayList<>();
+    InMemoryTestCluster.TestCoordinator writer =
+        cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    writer.interceptor =
+        (request, call) ->
+            switch (request) {
+              case ReplicaCatalogCommand.AddReplicas _ -> 0;
+              case JobCatalogCommand.Commit commit ->
+                  commitWithout(home.get(late.size()), home, commit, late);
+              default -> call.get();
+            };
+    insert(writer.connect("ann"), 3);
+    AtomicInteger questions = new AtomicInteger();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof CatalogQuery.FindHolders && questions.incrementAndGet() == 2) {
+            cluster.catalog().call(new ReplicaCatalogCommand.AddReplicas(late));
+          }
+          return call.get();
+        };
+
+    client.run("ALTER TABLE t COMPACT");
+
+    assertThat(client.run("SELECT files, min_copies FROM system.tables")).isEqualTo("1|3");
+    assertHasAllRows();
+  }
+
+  /** Once all of their home has the files, publishes them with one copy left to be reported. */
+  private Object commitWithout(
+      WorkerId third,
+      List<WorkerId> home,
+      JobCatalogCommand.Commit commit,
+      List<ReplicaReport> late) {
+    List<DataFile> files = commit.change().files();
+    List<FileId> ids = files.stream().map(DataFile::id).toList();
+    for (WorkerId member : home) {
+      InMemoryTestCluster.eventually(() -> cluster.storedOn(member).containsAll(ids));
+    }
+    long incarnation = cluster.catalog().topology().worker(third).orElseThrow().incarnation();
+    late.add(new ReplicaReport(third, incarnation, commit.attempt(), ids));
+    List<WorkerId> others = home.stream().filter(member -> !member.equals(third)).toList();
+    return cluster
+        .catalog()
+        .call(
+            new JobCatalogCommand.Commit(
+                commit.job(),
+                commit.attempt(),
+                commit.change().withFiles(files.stream().map(it -> it.heldBy(others)).toList()),
+                commit.newcomers(),
+                commit.metrics(),
+                commit.dependency()));
   }
 
   @Test
@@ -113,6 +176,9 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     assertThat(files()).isEqualTo(4);
 
     insert(client, 1);
+    // Until their third copies are reported, no worker may be known to hold all four.
+    InMemoryTestCluster.eventually(
+        () -> client.run("SELECT min_copies FROM system.tables").equals("3"));
     assertThat(plannedJobs()).containsExactly("ALTER TABLE \"t\" COMPACT MINOR");
     client.run("ALTER TABLE t COMPACT MINOR");
     assertThat(client.lastJob("output_rows")).isEqualTo("400");

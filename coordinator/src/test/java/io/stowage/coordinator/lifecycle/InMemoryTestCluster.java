@@ -322,6 +322,10 @@ public final class InMemoryTestCluster implements AutoCloseable {
             id, catalog.topology().worker(id).orElseThrow().incarnation()));
   }
 
+  List<FileId> storedOn(WorkerId id) {
+    return engine.link(id).store().inventory().stream().map(entry -> entry.id()).toList();
+  }
+
   void restart(WorkerId id) {
     killAndDeclareDead(id);
     engine.restart(id);
@@ -330,10 +334,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
             new MembershipCatalogCommand.RegisterWorker(
                 catalog.topology().worker(id).orElseThrow().spec(), UUID.randomUUID().toString()));
     catalog.call(
-        new MembershipCatalogCommand.ReportInventory(
-            id,
-            joining.incarnation(),
-            engine.link(id).store().inventory().stream().map(entry -> entry.id()).toList()));
+        new MembershipCatalogCommand.ReportInventory(id, joining.incarnation(), storedOn(id)));
     first().view.refresh();
   }
 

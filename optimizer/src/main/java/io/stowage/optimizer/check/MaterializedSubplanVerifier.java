@@ -11,6 +11,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -39,12 +40,14 @@ final class MaterializedSubplanVerifier {
   MaterializedSubplanVerifier(JobPlan plan, SummaryLimits limits) {
     this.limits = limits;
     if (!plan.materialized().isEmpty()) {
-      // A window and its summary have the very same scan, and so are one reader.
+      // A window and its summary have the very same scan, and so are one reader. Scans without
+      // columns are equal even if they are independent, as in a self-join.
+      Set<MaterializedScan> seen = new HashSet<>();
       plan.nodes()
           .map(node -> node.operator())
           .filter(MaterializedScan.class::isInstance)
           .map(MaterializedScan.class::cast)
-          .distinct()
+          .filter(scan -> scan.columns().isEmpty() || seen.add(scan))
           .forEach(scan -> readers.merge(scan.outputId(), 1, Integer::sum));
     }
   }

@@ -25,3 +25,9 @@ They count as wire bytes and not as shuffled rows, as the samples for the ranges
 - Each window's bounds are filled in when its stage starts. The job's one open scheme could not serve two windows.
 
 A hot key that the statistics miss is found in the exchange's sample, and split off as it is for a join.
+
+## Totals that claim `single`
+Two fuzzers reported a window from totals that claimed `single` and ran in several tasks. Its input was a replicated table, cut into splits.
+The task planner cuts any operator that takes each row alone, whatever it claims, and an operator that needs its rows together gets all of them in one task, also from an earlier stage's many outputs.
+Totals run as an inner join with a broadcast, and are planned by the same branch. The fuzzers' check already exempted such joins, and now exempts totals too.
+Keeping the window in one task was rejected: no answer depends on it, and it is what the operator is there to avoid.

@@ -3,14 +3,18 @@ package io.stowage.coordinator.adaptive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.coordinator.adaptive.PlanRunnerFixture.FinishedJob;
+import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.SpreadWindow;
+import io.stowage.model.property.Distribution;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
+import io.stowage.optimizer.transform.TransformationMode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,6 +72,49 @@ class SpreadWindowTest {
       assertThat(steps(job)).as(sql).containsExactly(SpreadWindow.Step.TOTALS);
       assertThat(job.shuffled()).as(sql).isLessThan(20_000);
     }
+  }
+
+  /**
+   * Like a broadcast join, it may be cut into tasks if no operator above needs its rows together.
+   */
+  @Test
+  void totalsOfRowsInOnePartitionAreRightInManyTasks() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE rates REPLICATED SORTED BY (id) AS SELECT id, kg, depot FROM legs WHERE id <= 5000");
+    fixture.settings = fixture.settings.with(TransformationMode.ALWAYS);
+    fixture.limits =
+        new AdaptiveThresholds(
+            100, AdaptiveThresholds.REPLICATED_BYTES, 1 << 26, 64, Duration.ofMinutes(1));
+    AtomicInteger tasks = new AtomicInteger();
+    fixture.interceptor =
+        (stage, sent, send) -> {
+          if (stage.plan().nodes().anyMatch(SpreadWindowTest::isTotalsOfOnePartition)) {
+            tasks.addAndGet(sent.size());
+          }
+          return send.get();
+        };
+    String totals =
+        "WITH w AS (SELECT id, kg, sum(kg) OVER (PARTITION BY depot) AS total FROM rates) ";
+    fixture.runWithinBound(totals + "SELECT * FROM w");
+    assertThat(tasks).hasValueGreaterThan(1);
+    for (String reader :
+        List.of(
+            "SELECT total, count(*) FROM w GROUP BY total",
+            "SELECT id, total, row_number() OVER (ORDER BY id) FROM w",
+            "SELECT * FROM w ORDER BY id LIMIT 7 OFFSET 3000",
+            "SELECT a.id, a.total, b.total FROM w a FULL JOIN w b ON a.id = b.kg",
+            "SELECT count(DISTINCT total) FROM w UNION ALL SELECT count(DISTINCT kg + total) FROM w",
+            "(SELECT * FROM w ORDER BY id LIMIT 7) UNION ALL (SELECT * FROM w ORDER BY id OFFSET 4990)")) {
+      assertThat(steps(fixture.runWithinBound(totals + reader)))
+          .as(reader)
+          .contains(SpreadWindow.Step.TOTALS);
+    }
+  }
+
+  private static boolean isTotalsOfOnePartition(PhysicalPlan node) {
+    return node.operator() instanceof SpreadWindow spread
+        && spread.step() == SpreadWindow.Step.TOTALS
+        && node.distribution() instanceof Distribution.Single;
   }
 
   @Test

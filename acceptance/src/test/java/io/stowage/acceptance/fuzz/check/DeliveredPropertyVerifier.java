@@ -18,6 +18,7 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.SpreadWindow;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.Stage;
@@ -179,10 +180,16 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
       }
     }
 
-    /** Whether this is a join with a whole copy of one side, whose matches it need not track. */
+    /**
+     * Whether this is a join with a whole copy of one side, whose matches it need not track. A
+     * window from totals runs as such a join, of its rows with the states of all tasks.
+     */
     private boolean joinsEachRowAlone() {
       return (plan.operator() instanceof HashJoin hash && hasUntrackedCopy(hash.join()))
-          || (plan.operator() instanceof MergeJoin merge && hasUntrackedCopy(merge.join()));
+          || (plan.operator() instanceof MergeJoin merge && hasUntrackedCopy(merge.join()))
+          || (plan.operator() instanceof SpreadWindow spread
+              && spread.step() == SpreadWindow.Step.TOTALS
+              && NaiveExchangePointFinder.isReplicated(plan.inputs().getLast()));
     }
 
     private boolean hasUntrackedCopy(Join join) {

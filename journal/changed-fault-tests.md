@@ -334,3 +334,6 @@ A model that wrote none of these changes read them, and agreed with the four ver
 | `RegroupingScenario` | Odd seeds widen in steps | Half as many seeds widen in one job |
 | `SimulatedCluster`, `TransportShims`, `AdverseConditionsGenerator` | They draw more random numbers | As strict, but old seeds give other runs |
 | The tests of nights | They expect a mend where they expected `stale`. `aJobThatAnotherRunSendsTooEarlyIsNotLost` has another race in its place, and `aNightWhoseBeginningHasLeftTheHistoryIsRefused` is gone with that history. | Not confirmed to cover those two cases |
+
+Two later changes have had no second reader. `store-long-transactions-keep-table-unregrouped` held once although nobody had fixed its bug. We do not know why, so it is marked as a race and may now hold or fail.
+`DeliveredPropertyVerifier` exempts a window from totals from its check of `single`, as it does the broadcast join that such a window runs as.

@@ -188,3 +188,16 @@ both systems and the reference. At scale 2 that and the cluster's start take 17 
 **`bench arrivals` drops an output only when it has its third copy.** Otherwise a cluster that put copies off would never make them. Every set of tables has its own seed,
 although one seed for each size would need a tenth of DuckDB's runs: with equal rows, a job that read the wrong schema would still be right. The mix has been
 tried only at a ten-thousandth of its size, on three workers, where a planted wrong checksum was reported. DuckDB's time for scale 100 is not known.
+
+## With narrower jobs, five kernels and the coordinator's optimizing compiler
+`night-1`, timed alternately on one machine of 32 cores. Other tenants took much of its host in the first pair, and some in the second.
+
+| | 04b6a0b5 | f426df5a1 |
+|---|---|---|
+| Jobs an hour | 144,748; 235,928; 250,420 | 127,208; 207,523; 269,397 |
+| Over DuckDB | 0.90; 0.82; 0.84 | 1.13; 0.88; 0.84 |
+| Processor ms a job | 460; 359; 339 | 461; 384; 349 |
+| Without the compilers | 398; 308; 282 | 368; 303; 238 |
+| MB a job | 3.77 | 4.17 |
+
+There is no gain: in so short a night the compilers take what the rest saves. The further bytes match those that a worker delivers to itself, which this figure includes.

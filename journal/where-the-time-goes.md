@@ -75,3 +75,58 @@ There were 11,258 repeated tasks, and 141 GB counted as repeated beside 362 GB s
 - **The collapse is a storm of our own making.** A starved worker's full collection took up to 8.5 s, and every receiver that needed it then failed ([silent-peers.md](silent-peers.md)).
 - Of the workers' samples, 11% were in the entropy coder and 6% computed copies, though no link was capped.
 - The load took 464 s, and the system then regrouped 53 tables, which moved 92 GB.
+
+## With the scheduler, workers' speeds and narrower jobs
+This is fa93fc852, on 200 other machines, with the same tables and jobs. It lacks what came just after: tasks cut by their work, the cap on connections, 8 slices for a small set where it had 4, and an exact count of recalled bytes.
+A night of 700 jobs warmed it, in place of the blind planner's answers. Those were kept from the first run, and all 7,554 jobs that ended agreed with them or with DuckDB.
+
+**Typical jobs take half the time, and the tail is no longer the largest part of a small one. But every size is still 12 to 26 times its limit, large jobs repeat far more, and the cluster sustains only a fifth more.**
+
+| | Small | Its slowest 1% | Medium | Large |
+|---|---|---|---|---|
+| **Typical job; slowest 1%, s** | **0.75; 11.9** | 13.7; 39.1 | **2.1; 19.3** | **10.5; 84** |
+| **The limit, as above** | **0.06** | | **0.12** | **0.4** |
+| Its processor s; MB sent; workers | 0.27; 5.4; 16 | 0.97; 41; 8 | 3.2; 68; 64 | 60; 451; 299 |
+| *Phases: mean s until half; 90%; all workers had finished* | | | | |
+| Scan | 0.09; 0.28; 0.34 | 0.9; 2.7; 2.8 | 0.15; 0.3; 0.61 | 2; 3.2; 3.9 |
+| Exchange | 0.23; 0.47; 0.52 | 1.3; 5.4; 8.9 | 0.86; 1.2; 1.8 | 4.3; 6.7; 7.7 |
+| Scan and write | 0.3; 0.83; 1 | 3.4; 8; 11 | 0.23; 0.66; 2.1 | 4.2; 5.8; 9.9 |
+| Exchange and write | 0.48; 0.95; 1.1 | 4.6; 10; 10 | 0.97; 1.4; 2.4 | 12; 14; 16 |
+| *% of the jobs' time, up to the 90%* | | | | |
+| Computing; reading disks | 5; 1 | 3; 1 | 3; 1 | 3; 1 |
+| Receiving exchanges | 16 | 16 | 18 | 23 |
+| Syncing files and sending copies | 8 | 7 | 2 | 2 |
+| Waiting for a core behind other tasks; behind other threads or the host | 21; 14 | 30; 16 | 3; 8 | 2; 7 |
+| Waiting for calls; with no task, as before a repeat | 5; 2 | 2; 3 | 2; 4 | 1; **31** |
+| *% of the jobs' time, otherwise* | | | | |
+| **The long tail** | **14** | 9 | **43** | **29** |
+| Admission and planning; the commit | 1; 13 | 0; 13 | 0; 14 | 0; 3 |
+| *Why the last were last, % of the tail* | | | | |
+| A slower machine | 56 | 51 | 59 | 53 |
+| More work; a repeat | 0; 7 | 0; 0 | 3; 8 | 6; 20 |
+| Waiting for a sender; for the holder of a copy | 10; 28 | 13; 36 | 12; 18 | 18; 5 |
+
+A stage on fewer than ten workers has no tail by this measure, so part of the small jobs' tail has only moved into the other rows.
+
+| | Before | After |
+|---|---|---|
+| At 20,000 an hour: the tasks' processor s; GB exchanged and copied; GB counted as repeated | 5,079; 129; 2.7 | 3,604; 167; **62** |
+| Machines: % idle; in tasks; in compilers | 48; 10; 7 | 56; 6; 6 |
+| At 60,000 an hour: jobs an hour done | 25,600 | 30,800 |
+| Small jobs there: typical; slowest 1%, s | 9.7; 95 | 3.8; **109** |
+| Large jobs there, typical s; GB counted as repeated | 99; 141 | 32; 112 |
+| Machines there: % idle | 17 | 31 |
+| The load, s; GB regrouped after it | 464; 92 | **492**; under 1 |
+
+More bytes were sent because free links no longer make workers code hard. The repeated bytes include blocks that a recalled task had never fetched, by a fault of the count, but the large jobs' 31% without a task are real.
+
+### What stands in the way
+1. **Large exchanges still start again.** One silent or slow sender makes hundreds of receivers give up: a load lost 311 tasks in a stage of 256, and its workers then had no task for 38 s. 81 collections delayed a heartbeat.
+2. **Narrow groups queue.** The busiest small set had 37% of all jobs on four slices, and was not widened within the run. Waiting for a core became a small job's largest part, while the fleet was over half idle.
+3. **Busy is taken for slow.** During the load workers were called slow 430 times, nearly always because their tasks waited for the processor, which their machine's other workers had.
+4. **Serving waits behind computing.** We gave the threads of tasks and compilers a niceness of 10 from outside, and ran the night of 60,000 again. Small jobs of its first minute took 1.8 s and their slowest 1% 13 s, against 2.2 and 53.
+   That is one run on warmer workers, and it tripled the false verdicts of point 3, so it is not built yet.
+5. **The catalog's leader can collapse, and did not recover.** In that last night it stopped answering in time after 168 s, and still did so three minutes later, when we ended the run with 146 jobs unfinished. It had two cores and only the quick compiler.
+   26,204 reads waited for the state's lock, far more than there were callers: a caller gives up after 2 s and asks again, and its first read stays in the queue. Snapshots for system tables took most of the time under that lock.
+   Our own export of `system.stages` may have set it off. Reads whose callers have gone must be dropped, and their number bounded.
+6. The commit, with its ping of the holders, is an eighth of a small or medium job.

@@ -1,4 +1,4 @@
-# Open: rank 3.
+# Open: rank 3, by a race.
 """Broken promise: a table that always has a writing transaction of over 10 seconds is never regrouped, so it stays on few workers.
 
 Promise: docs/placement.md: when a table outgrows its group, the group widens. That page states the exception.

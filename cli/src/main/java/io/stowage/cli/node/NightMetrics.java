@@ -1,10 +1,5 @@
 package io.stowage.cli.node;
 
-import com.google.common.base.Suppliers;
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multiset;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.NightReader;
 import io.stowage.catalog.nightrecord.Night;
@@ -12,10 +7,11 @@ import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.model.access.UserIdentity;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
 /** Counts the nights that were last run within a day. A scrape never waits long for the catalog. */
@@ -24,41 +20,46 @@ final class NightMetrics {
   private static final Duration FRESH = Duration.ofSeconds(10);
   private static final Duration LONGEST_WAIT = Duration.ofMillis(500);
 
-  private final Supplier<CompletableFuture<List<Night>>> nights;
+  private final Supplier<Catalog> catalog;
+  private CompletableFuture<List<Night>> nights = new CompletableFuture<>();
+  private long freshUntil = System.nanoTime();
 
   NightMetrics(Supplier<Catalog> catalog) {
-    nights =
-        Suppliers.memoizeWithExpiration(
-            () ->
-                CompletableFuture.supplyAsync(
-                    () -> {
-                      long since = Instant.now().minus(RECENT).toEpochMilli();
-                      return new NightReader(catalog.get(), UserIdentity.ADMIN)
-                          .nightsAfter(0)
-                          .filter(night -> night.seenAt() >= since)
-                          .toList();
-                    },
-                    Thread::startVirtualThread),
-            FRESH);
+    this.catalog = catalog;
+  }
+
+  private synchronized CompletableFuture<List<Night>> nights() {
+    if (System.nanoTime() - freshUntil >= 0) {
+      freshUntil = System.nanoTime() + FRESH.toNanos();
+      nights = CompletableFuture.supplyAsync(this::read, Thread::startVirtualThread);
+    }
+    return nights;
+  }
+
+  private List<Night> read() {
+    long since = Instant.now().minus(RECENT).toEpochMilli();
+    return new NightReader(catalog.get(), UserIdentity.ADMIN)
+        .nightsAfter(0)
+        .filter(night -> night.seenAt() >= since)
+        .toList();
   }
 
   /** It adds nothing while the catalog does not answer. */
   void addTo(PrometheusMetrics metrics) {
     List<Night> recent;
     try {
-      recent = Uninterruptibles.getUninterruptibly(nights.get(), LONGEST_WAIT);
-    } catch (ExecutionException | TimeoutException _) {
+      recent = nights().copy().orTimeout(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS).join();
+    } catch (CompletionException _) {
       return;
     }
     long now = Instant.now().toEpochMilli();
-    Multiset<String> states =
-        HashMultiset.create(Lists.transform(recent, night -> night.stateAt(now)));
-    int running = states.count(NightStep.RUNNING);
+    List<String> states = recent.stream().map(night -> night.stateAt(now)).toList();
+    int running = Collections.frequency(states, NightStep.RUNNING);
     metrics.gauge("stowage_nights_running", "Nights whose command is at work.", running);
     metrics.gauge(
         "stowage_nights_failed",
         "Nights of the last day that are failed, stale or stopped.",
-        states.size() - running - states.count(NightStep.DONE));
+        states.size() - running - Collections.frequency(states, NightStep.DONE));
     metrics.gauge(
         "stowage_nights_late",
         "Nights of the last day that were not done by their deadline.",

@@ -17,7 +17,7 @@ The tables were 130 GB and not 70 TB, since a machine has 32 GB of disk. The tar
 That is the target's 100 jobs an hour for each machine, and twice the customer's rate. The large set had 12 different jobs and not 40, and the blind planner answered for it and for the medium one. Each figure is from one run.
 
 ## Before the work on slow machines
-This is 7b32a5d92 without the commits of other work before it, so 5e6f2c0b0 with the record added. All 2,000 answers were right. That first record split a stage's repeats into rows of their own, which were joined again afterwards.
+This is 5e6f2c0b0 with only the record added, as in 3b8059084. All 2,000 answers were right. That first record split a stage's repeats into rows of their own, which were joined again afterwards.
 
 **Computing is 2% of a job's time, and the machines are half idle. About half of the time is the tail, and most of the rest is waiting for the slowest sender.**
 
@@ -121,11 +121,11 @@ A stage on fewer than ten workers has no tail by this measure, so part of the sm
 More bytes were sent because free links no longer make workers code hard. The repeated bytes include blocks that a recalled task had never fetched, by a fault of the count, but the large jobs' 31% without a task are real.
 
 ### What stands in the way
-1. **Large exchanges still start again.** One silent or slow sender makes hundreds of receivers give up: a load lost 311 tasks in a stage of 256, and its workers then had no task for 38 s. 81 collections delayed a heartbeat.
+1. **Large exchanges still start again.** One silent or slow sender makes hundreds of receivers give up: a load lost 311 tasks in a stage of 256, and its workers then had no task for 38 s. Workers logged 81 late heartbeats.
 2. **Narrow groups queue.** The busiest small set had 37% of all jobs on four slices, and was not widened within the run. Waiting for a core became a small job's largest part, while the fleet was over half idle.
-3. **Busy is taken for slow.** During the load workers were called slow 430 times, nearly always because their tasks waited for the processor, which their machine's other workers had.
+3. **Busy is taken for slow.** During the load workers were called slow 430 times, nearly always because their tasks waited for the processor, probably behind their machine's other workers.
 4. **Serving waits behind computing.** We gave the threads of tasks and compilers a niceness of 10 from outside, and ran the night of 60,000 again. Small jobs of its first minute took 1.8 s and their slowest 1% 13 s, against 2.2 and 53.
-   That is one run on warmer workers, and it tripled the false verdicts of point 3, so it is not built yet.
+   That is one run on warmer workers, and workers were called slow 1,670 times in it, so it is not built yet.
 5. **The catalog's leader can collapse, and did not recover.** In that last night it stopped answering in time after 168 s, and still did so three minutes later, when we ended the run with 146 jobs unfinished. It had two cores and only the quick compiler.
    26,204 reads waited for the state's lock, far more than there were callers: a caller gives up after 2 s and asks again, and its first read stays in the queue. Snapshots for system tables took most of the time under that lock.
    Our own export of `system.stages` may have set it off. Reads whose callers have gone must be dropped, and their number bounded.

@@ -23,7 +23,9 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.link.FutureCombinators;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -33,6 +35,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,6 +54,7 @@ record OutputCommitter(
     Runnable onWaitingForSystem) {
   private static final int MOST_RECOPIES = 3;
   private static final Duration COPY_TIME = Duration.ofMinutes(1);
+  private static final Duration SPARE_COPY_TIME = Duration.ofSeconds(1);
   private static final Duration REPLICATION_TIME = Duration.ofSeconds(5);
   private static final Duration REWRITE_COPY_TIME = Duration.ofHours(1);
   private static final Duration FIRST_DEFERRAL = Duration.ofMillis(10);
@@ -154,9 +158,7 @@ record OutputCommitter(
    * A replicated table waits a little, so that the next job finds it on every worker.
    */
   private TableChange awaitReplicas(TableChange change) {
-    if (change instanceof TableChange.Compact
-        || change instanceof TableChange.Rewrite
-        || change instanceof TableChange.ConvertFields) {
+    if (needsAllReplicas(change)) {
       return awaitAllReplicas(change, REWRITE_COPY_TIME);
     }
     boolean replicated =
@@ -165,6 +167,12 @@ record OutputCommitter(
             .filter(layout -> layout.partitioning() instanceof TablePartitioning.Replicated)
             .isPresent();
     return replicated ? awaitAllReplicas(change, REPLICATION_TIME) : change;
+  }
+
+  private static boolean needsAllReplicas(TableChange change) {
+    return change instanceof TableChange.Compact
+        || change instanceof TableChange.Rewrite
+        || change instanceof TableChange.ConvertFields;
   }
 
   private TableChange awaitAllReplicas(TableChange change, Duration timeout) {
@@ -197,7 +205,8 @@ record OutputCommitter(
                                 confirmedHolders.getOrDefault(file.id(), List.of()),
                                 topology,
                                 silent,
-                                failedTargets)
+                                failedTargets,
+                                needsAllReplicas(change))
                             .completeOnTimeout(file, COPY_TIME.toMillis(), TimeUnit.MILLISECONDS)
                         : CompletableFuture.completedFuture(file))
             .toList();
@@ -212,13 +221,15 @@ record OutputCommitter(
    *
    * @param confirmed those of its holders that the commit had listed
    * @param failedTargets the workers that have taken no copy, which are asked last. It is added to.
+   * @param needsAll if not, a slow copy is left to the repair once the file is safe without it
    */
   private CompletableFuture<DataFile> copy(
       DataFile file,
       List<WorkerId> confirmed,
       ClusterTopology topology,
       Set<WorkerId> silent,
-      Set<WorkerId> failedTargets) {
+      Set<WorkerId> failedTargets,
+      boolean needsAll) {
     Predicate<WorkerId> isTrusted =
         id ->
             !silent.contains(id)
@@ -247,20 +258,31 @@ record OutputCommitter(
     List<WorkerId> targets =
         untried.isEmpty() ? topology.spares(sound, missing, isTrusted) : untried;
 
-    CompletableFuture<DataFile> result = CompletableFuture.completedFuture(file);
+    Set<WorkerId> reached = ConcurrentHashMap.newKeySet();
+    Function<List<WorkerId>, List<WorkerId>> withReached =
+        holders ->
+            Stream.concat(holders.stream(), targets.stream().filter(reached::contains))
+                .distinct()
+                .toList();
+    CompletableFuture<Boolean> settled = new CompletableFuture<>();
+    List<CompletableFuture<Void>> copies = new ArrayList<>();
     for (WorkerId target : targets) {
-      result =
-          result.thenCombine(
-              attemptContext.execution().copy(file, source, target),
-              (soFar, copied) -> {
-                if (!copied) {
-                  failedTargets.add(target);
-                  return soFar;
-                }
-                return soFar.heldBy(
-                    Stream.concat(soFar.holders().stream(), Stream.of(target)).distinct().toList());
-              });
+      copies.add(
+          attemptContext
+              .execution()
+              .copy(file, source, target)
+              .thenAccept(
+                  copied -> {
+                    (copied ? reached : failedTargets).add(target);
+                    int machines = topology.liveMachines(withReached.apply(sound)).size();
+                    if (copied && !needsAll && machines >= Copyset.SAFE_COPIES) {
+                      var _ =
+                          settled.completeOnTimeout(
+                              true, SPARE_COPY_TIME.toMillis(), TimeUnit.MILLISECONDS);
+                    }
+                  }));
     }
-    return result;
+    FutureCombinators.forward(FutureCombinators.allOf(copies).thenApply(_ -> true), settled);
+    return settled.thenApply(_ -> file.heldBy(withReached.apply(file.holders())));
   }
 }

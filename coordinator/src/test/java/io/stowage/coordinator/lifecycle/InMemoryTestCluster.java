@@ -81,6 +81,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
   /** The workers that fail the copies which a coordinator orders. */
   final Set<WorkerId> takingNoCopies = ConcurrentHashMap.newKeySet();
 
+  /** The workers to which the copies that a coordinator orders never end. */
+  final Set<WorkerId> stallingCopies = ConcurrentHashMap.newKeySet();
+
   /** The workers that are known to be silent. They answer no ping. */
   final Set<WorkerId> silent = ConcurrentHashMap.newKeySet();
 
@@ -351,6 +354,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
     return new ForwardingAttemptExecution(engine.open(attempt)) {
       @Override
       public CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to) {
+        if (stallingCopies.contains(to)) {
+          return new CompletableFuture<>();
+        }
         return takingNoCopies.contains(to)
             ? CompletableFuture.completedFuture(false)
             : super.copy(file, from, to);

@@ -60,6 +60,29 @@ class OutputCommitterTest {
 
   @Test
   @Timeout(45)
+  void aThirdCopyThatStallsDoesNotHoldUpTheCommit() {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      List<WorkerId> home = homeOfT(cluster);
+      cluster
+          .first()
+          .before(
+              JobCatalogCommand.Commit.class,
+              () -> {
+                home.subList(1, 3).forEach(cluster::killAndDeclareDead);
+                cluster.stallingCopies.add(
+                    cluster.catalog().topology().spares(home.subList(0, 1), 2).getFirst());
+              });
+
+      cluster.connect().run(CREATE);
+
+      assertThat(cluster.manifest("t").files().getFirst().holders())
+          .doesNotContainAnyElementsOf(cluster.stallingCopies)
+          .hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
+
+  @Test
+  @Timeout(45)
   void holdersThatHaveFallenSilentAreReplacedAndNotWaitedFor() {
     try (var cluster = new InMemoryTestCluster(folder, 6)) {
       List<WorkerId> paused = homeOfT(cluster).subList(1, 3);

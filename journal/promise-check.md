@@ -605,3 +605,8 @@ They ran at 550d96c9, three at a time beside a full run of the tests: 210 faults
 | 14008 | The default | The default |
 | 14009 | `revoked`, `intruder`, `stops`, `placement`, `hostile`, `pages`, with TLS | A stranger, a poison job, wrong clocks, kills, pauses, isolation |
 | 14010 | The default, with an upgrade from d6fb2cd8 | The default |
+
+## After the new scheduler, health and planner of nights
+A model that wrote none of that code ran seeds 27101, 27104 and 27106, with 63 faults, 20,209 requests and 6,574 answers compared. Nothing was lost or wrong.
+P26 was reported once, for the deliberate 55000 of a night's run that another run had overtaken, which `verify.py` does not know yet. Seed 27102 did not start, because the workloads `heavy` and `past` both create a table `h`.
+No worker stayed paused for 20 s, no two writers met in one table's subpartitions, and no night ended stale.

@@ -201,3 +201,19 @@ tried only at a ten-thousandth of its size, on three workers, where a planted wr
 | MB a job | 3.77 | 4.17 |
 
 There is no gain: in so short a night the compilers take what the rest saves. The further bytes match those that a worker delivers to itself, which this figure includes.
+
+## With one scheduler and workers' speeds
+`uneven-fleet` with `--set seconds=21 --set warmup-seconds=25`, so with one pause in a run, timed alternately. No job failed or was wrong. Other tenants disturbed the first run of 04b6a0b5.
+
+| | 04b6a0b5 | 4f17993de | Goal |
+|---|---|---|---|
+| Slow workers: wide jobs' ratio | 1.87; 1.95; 2.01 | 0.99; 0.90; 1.07 | 1.25 |
+| Slow workers: small jobs' ratio | 1.78; 1.66; 0.97 | 0.61; 0.57; 0.93 | 2 |
+| A pause: wide jobs' ratio | 1.46; 1.41; 1.53 | 0.99; 1.04; 1.01 | 1.25 |
+| A pause: small jobs' ratio | 1.28; 2.96; 5.22 | 0.87; 0.95; 0.91 | 2 |
+| A pause: MB repeated | 88; 4,083; 4,044 | 170; 935; 808 | |
+| A healthy wide job, s | 2.78; 1.65; 2.12 | 1.38; 1.60; 1.46 | |
+| Healthy small jobs' 95th percentile, s | 1.12; 0.65; 0.97 | 0.64; 0.67; 0.63 | |
+| MB a job | 110; 174; 136 | 195; 195; 195 | |
+
+Ratios under 1 show that the workers were still warming up, which flatters both builds. More bytes move, probably because busy workers no longer code harder on free links.

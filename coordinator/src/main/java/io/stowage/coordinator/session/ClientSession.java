@@ -2,26 +2,18 @@ package io.stowage.coordinator.session;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.stowage.coordinator.reply.CommandTag;
-import io.stowage.coordinator.reply.CopyInSink;
-import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.coordinator.request.KeyMismatchException;
-import io.stowage.coordinator.request.SessionWorkspaces;
-import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SqlTimeZone;
-import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.sql.pgcatalog.SessionDirectory;
 import io.stowage.sql.pgtype.PgType;
-import io.stowage.sql.statement.ConnectionCommand;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
@@ -32,7 +24,6 @@ import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The server side of one client connection. Its calls block, and must come from one thread at a
@@ -49,26 +40,17 @@ public final class ClientSession implements AutoCloseable {
   private final TransactionBlock transaction;
   private final SessionNameResolver names;
   private final OpenStatements openStatements = new OpenStatements();
-  private List<String> notices = List.of();
-  private LongConsumer stateAccount = _ -> {};
+
   private final PgCatalogQueries catalogQueries;
   private final KeyOutcomes outcomes;
   private final KeyedBatch batch;
   private final CancellableWork cancellable;
   private final SessionParser parser;
   private final SessionBinder binder;
-  private final StatementRequestBuilder requests;
-
-  /** A statement that has taken a job key. Its text is empty if it stands for a transaction. */
-  private record KeyedStatement(String key, Optional<String> text, Supplier<OptionalLong> job) {}
-
-  /** The running statement, if it has a key of its own. */
-  private Optional<KeyedStatement> keyed = Optional.empty();
-
-  private @Nullable StowageException latestSettled;
-
-  /** Whether the present statement only ends or reads something that the gateway keeps. */
-  private boolean isOnWayToNoJob;
+  private final SessionStateCharge stateCharge;
+  private final SessionErrors errors;
+  private final SessionJobRunner jobs;
+  private final SessionStatementRunner statements;
 
   /** Whether a statement of the extended protocol has run since the last Sync. */
   private boolean hasHadStep;
@@ -88,10 +70,15 @@ public final class ClientSession implements AutoCloseable {
     this.batch = new KeyedBatch(settings, outcomes);
     this.transaction =
         new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
+    this.errors = new SessionErrors(user, executor, settings, transaction, batch, outcomes);
+    this.jobs =
+        new SessionJobRunner(user, executor, settings, catalogQueries, openStatements, errors);
+    this.stateCharge = new SessionStateCharge(settings, transaction);
     this.binder =
         new SessionBinder(
             user, executor, settings, names, transaction, catalogQueries, cancellable);
-    this.requests = new StatementRequestBuilder(binder, settings, names, transaction, outcomes);
+    this.statements =
+        new SessionStatementRunner(binder, batch, outcomes, parser, errors, stateCharge);
   }
 
   public String user() {
@@ -109,7 +96,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** As SET does, for the settings that a client sends when it connects. */
   public void set(String name, String value) {
-    requireRole(name, value);
+    statements.requireRole(name, value);
     settings.setAtLogin(name, value);
   }
 
@@ -118,17 +105,12 @@ public final class ClientSession implements AutoCloseable {
    * room.
    */
   public void chargeStateTo(LongConsumer account) {
-    stateAccount = account;
-    settings.beforeGrowing(this::requireRoom);
+    stateCharge.chargeTo(account);
   }
 
   /** About the memory that its settings and savepoints take. */
   public long stateBytes() {
-    return settings.bytes() + transaction.savepointBytes();
-  }
-
-  private void requireRoom(long growth) {
-    stateAccount.accept(stateBytes() + growth);
+    return stateCharge.bytes();
   }
 
   /** Lets this session's queries know of the others, by functions such as pg_cancel_backend. */
@@ -153,19 +135,13 @@ public final class ClientSession implements AutoCloseable {
 
   /** Throws if the transaction has failed, unless the statement ends or repairs it. */
   public void requireAccepted(SqlStatement statement) {
-    isOnWayToNoJob =
-        statement instanceof SqlStatement.OnConnection(String _, ConnectionCommand command)
-            && (command instanceof ConnectionCommand.Deallocate
-                || command instanceof ConnectionCommand.Close
-                || command instanceof ConnectionCommand.Fetch);
+    errors.noteNext(statement);
     transaction.requireAccepted(statement);
   }
 
   /** What the latest statement has to tell beside its reply. It is told only once. */
   public List<String> takeNotices() {
-    List<String> taken = notices;
-    notices = List.of();
-    return taken;
+    return jobs.takeNotices();
   }
 
   /** The schemas in which unqualified names are looked for. */
@@ -200,24 +176,14 @@ public final class ClientSession implements AutoCloseable {
    * Returns what the client is to be told: see {@link KeyOutcomes}.
    */
   public StowageException settle(StowageException error) {
-    if (error.equals(latestSettled)) {
-      return error;
-    }
-    takeKeyFor(Optional.empty());
-    StowageException told =
-        keyed
-            .filter(own -> !isOutcomeOf(own, error))
-            .map(own -> outcomes.settle(own.key(), own.text(), error))
-            .orElse(error);
-    keyed = Optional.empty();
-    return failTransaction(told);
+    return errors.settle(error);
   }
 
   /**
    * Starts a message or continues one: until it ends, settings can be undone and time stands still.
    */
   public void beginMessage() {
-    isOnWayToNoJob = false;
+    errors.noteNewMessage();
     settings.beginTransaction();
   }
 
@@ -297,7 +263,7 @@ public final class ClientSession implements AutoCloseable {
     } catch (StowageException e) {
       throw settle(e);
     } finally {
-      endPart();
+      batch.endPartUnlessIn(transaction);
     }
   }
 
@@ -315,16 +281,10 @@ public final class ClientSession implements AutoCloseable {
     return batch.expectsKey();
   }
 
-  private void endPart() {
-    if (!transaction.isOpen()) {
-      batch.endPart();
-    }
-  }
-
   /** Runs the statements of one message, as one transaction where that is needed and safe. */
   public <E extends Exception> void runMessage(
       List<SqlStatement> statements, MessageResponder<E> responder) throws E {
-    endPart();
+    batch.endPartUnlessIn(transaction);
     new MessageRunner<>(this, transaction, settings, responder).run(statements);
   }
 
@@ -346,7 +306,7 @@ public final class ClientSession implements AutoCloseable {
     try {
       return parser.parse(text);
     } catch (StowageException e) {
-      throw failBeforeRunning(PasswordHashing.cutFrom(text), e);
+      throw errors.failBeforeRunning(PasswordHashing.cutFrom(text), e);
     }
   }
 
@@ -381,8 +341,8 @@ public final class ClientSession implements AutoCloseable {
         return StatementDescription.NOTHING;
       }
       throw isJob(statement) && !transaction.hasFailed()
-          ? failBeforeRunning(statement.text(), e)
-          : failTransaction(e);
+          ? errors.failBeforeRunning(statement.text(), e)
+          : errors.failTransaction(e);
     }
   }
 
@@ -403,149 +363,12 @@ public final class ClientSession implements AutoCloseable {
       runsAsMessage = false;
       return runAsMessage(statement, parameters);
     }
-    keyed = Optional.empty();
+    errors.noteKeyUnused();
     try {
       transaction.requireAccepted(statement);
-      return timeZone().apply(() -> dispatch(statement, parameters, origin));
+      return timeZone().apply(() -> statements.run(statement, parameters, origin));
     } catch (StowageException e) {
-      // A key that waits for the next job is not used up by an error of anything else.
-      throw keyed.isPresent() ? settle(e) : failTransaction(e);
-    }
-  }
-
-  private StatementReply dispatch(
-      SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
-    switch (statement) {
-      case SqlStatement.SetSetting set -> set(set);
-      case SqlStatement.ResetSetting reset -> {
-        if (reset.name().isEmpty() && transaction.isOpen() && !batch.hasLentKey()) {
-          // A key names the whole transaction, though no job may have taken it yet.
-          transaction.takeKeyUnlessStarted();
-        }
-        if (KeyedBatch.isEndedBy(reset)) {
-          batch.end();
-        }
-        settings.reset(reset.name(), reset.local());
-      }
-      case SqlStatement.Begin begin -> {
-        boolean isNew = !transaction.isOpen() || transaction.isImplicit();
-        endPart();
-        transaction.begin(begin.modes());
-        if (isNew) {
-          batch.noteBegin(transaction.upcomingKey(), transaction.needsKey());
-          batch.rollbacksBeforePart().ifPresent(transaction::recordRollbackAs);
-        }
-      }
-      case SqlStatement.Commit _ -> {
-        if (transaction.hasFailed()) {
-          transaction.commitAfterFailure();
-          batch.noteRollback(true);
-          return new StatementReply.Done(CommandTag.of(new SqlStatement.Rollback(""), 0));
-        }
-        boolean isWithoutWork = transaction.isWithoutWork();
-        transaction.commit();
-        batch.noteCommit();
-        if (isWithoutWork) {
-          batch.noteCommitWithoutWork();
-        }
-      }
-      case SqlStatement.Savepoint savepoint -> {
-        if (savepoint.action() == SqlStatement.Savepoint.Action.SET) {
-          requireRoom(2L * savepoint.name().length());
-        }
-        transaction.apply(savepoint);
-      }
-      case SqlStatement.Rollback _ -> {
-        boolean hasFailed = transaction.hasHadError();
-        transaction.rollBack();
-        batch.noteRollback(hasFailed);
-      }
-      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardAll _) -> {
-        batch.end();
-        settings.reset(Optional.empty(), false);
-        settings.reset(Optional.of(SettingDefinition.ROLE.name()), false);
-        names.dropTemporaryTables();
-      }
-      case SqlStatement.OnConnection(String _, ConnectionCommand.DiscardTemporary _) -> {
-        if (transaction.isOpen()) {
-          throw new StowageException(
-              SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD TEMP cannot run inside a transaction");
-        }
-        names.dropTemporaryTables();
-      }
-
-      case SqlStatement.OnConnection(String _, ConnectionCommand.OnlyChecked command) ->
-          command.queries().forEach(this::requireNamesOf);
-      case SqlStatement.Several several -> {
-        transaction.beginImplicitly();
-        several.parts().forEach(binder::requireTargetOf);
-        several.parts().forEach(part -> dispatch(part, parameters, origin));
-      }
-      // Prepared statements and cursors are kept by the gateway, which works on them itself.
-      case SqlStatement.OnConnection _, SqlStatement.Empty _ -> {}
-      case SqlStatement.CallNight night -> {
-        return new NightStatement(executor, transaction).run(night);
-      }
-      case SqlStatement.ShowSetting show -> {
-        return new StatementReply.Rows(settings.show(show));
-      }
-      case SqlStatement.Planned _,
-          SqlStatement.Truncate _,
-          SqlStatement.Explain _,
-          SqlStatement.CreateTable _,
-          SqlStatement.CreateTableFrom _,
-          SqlStatement.CopyIn _,
-          SqlStatement.DropTable _,
-          SqlStatement.CreateView _,
-          SqlStatement.ChangeSchema _,
-          SqlStatement.Administer _,
-          SqlStatement.CompactTable _,
-          SqlStatement.ReplaceSubpartition _,
-          SqlStatement.SplitLargePartitions _,
-          SqlStatement.Regroup _,
-          SqlStatement.AlterColumns _,
-          SqlStatement.ChangeIndex _,
-          SqlStatement.ChangeSecondLayout _,
-          SqlStatement.SplitPartition _ -> {
-        if (isWork(statement)) {
-          if (!transaction.hasKey()) {
-            batch.requireNoUnkeptQuery(statement);
-            batch.expectJobWithoutKey(statement, !transaction.isOpen() || transaction.needsKey());
-          }
-          if (!isJob(statement) && transaction.hasKey()) {
-            // It has no job of its own that could keep its rows.
-            transaction.beginImplicitly();
-          }
-          batch.noteJob(statement, transaction.upcomingKey());
-          if (transaction.isOpen()) {
-            batch.rollbacksBeforePart().ifPresent(transaction::recordRollbackAs);
-          }
-        }
-        transaction.prepareFor(statement);
-        StatementRequest request = requestFor(statement, parameters, origin);
-        if (!isWork(statement) && (transaction.hasKey() || batch.awaitsWork())) {
-          binder.requireNoHiddenWork(request);
-        }
-        return transaction.run(request);
-      }
-    }
-    return new StatementReply.Done(CommandTag.of(statement, 0));
-  }
-
-  /** The first sending of a transaction may have dropped the tables of its repeat. */
-  private void requireNamesOf(SqlStatement.Select query) {
-    try {
-      var _ = binder.bind(query, List.of());
-    } catch (StowageException e) {
-      // PostgreSQL, too, passes over the tables that the user may not analyze.
-      if (e.state() != SqlState.INSUFFICIENT_PRIVILEGE
-          && !batch.isRepeating()
-          && transaction
-              .earlierSending(query)
-              .filter(it -> it.job().failure().isEmpty())
-              .isEmpty()) {
-        throw e;
-      }
+      throw errors.settleAfterRun(e);
     }
   }
 
@@ -554,8 +377,8 @@ public final class ClientSession implements AutoCloseable {
     try {
       return work.get();
     } catch (StowageException e) {
-      throw isJob(statement) && !e.equals(latestSettled)
-          ? failBeforeRunning(statement.text(), e)
+      throw isJob(statement) && !errors.isSettled(e)
+          ? errors.failBeforeRunning(statement.text(), e)
           : e;
     }
   }
@@ -625,112 +448,11 @@ public final class ClientSession implements AutoCloseable {
             && !StatementRequest.readsOnlySystemTables(statement));
   }
 
-  private StatementRequest requestFor(
-      SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
-    Duration parsed = parser.takeParsingTime();
-    try {
-      return requests.build(statement, parameters, origin, parsed);
-    } catch (StowageException e) {
-      throw failBeforeRunning(statement.text(), e);
-    }
-  }
-
-  /** Records a text that never got as far as being executed, and settles its error. */
-  private StowageException failBeforeRunning(String text, StowageException error) {
-    takeKeyFor(Optional.of(text));
-    if (keyed.isEmpty() && !error.state().leavesOutcomeUnknown()) {
-      var _ = executor.recordFailure(settings.forJob(user), text, error);
-    }
-    return settle(error);
-  }
-
-  /** A key that waits for the next job belongs to whatever fails on the way to being that job. */
-  private void takeKeyFor(Optional<String> text) {
-    if (keyed.isEmpty() && !transaction.isOpen() && (text.isPresent() || !isOnWayToNoJob)) {
-      settings.key().ifPresent(batch::start);
-      keyed = settings.takeKey().map(key -> new KeyedStatement(key, text, OptionalLong::empty));
-    }
-  }
-
-  /**
-   * Whether the error is already the catalog's answer under the key: the outcome of a job, or 22023
-   * because the key has another. An internal error may have struck after the job was published.
-   */
-  private static boolean isOutcomeOf(KeyedStatement statement, StowageException error) {
-    return statement.job().get().isPresent()
-        ? error.state() != SqlState.INTERNAL_ERROR
-        : error instanceof KeyMismatchException;
-  }
-
-  private StowageException failTransaction(StowageException error) {
-    StowageException told = error.equals(latestSettled) ? error : transaction.fail(error);
-    latestSettled = told;
-    batch.noteError(told);
-    endPart();
-    return told;
-  }
-
-  private StatementReply run(StatementRequest request, StatementCancellation cancellation) {
-    PgCatalogQueries.rejectWriteToCatalogs(request.statement());
-    return PgCatalogQueries.queryOf(request.statement())
-        .<StatementReply>map(
-            query ->
-                new StatementReply.Rows(
-                    BindingEnvironment.inStatement(
-                        request.statementStart(),
-                        user.name(),
-                        () ->
-                            catalogQueries.run(
-                                request.jobSettings(), query, request.parameters(), cancellation))))
-        .orElseGet(() -> executor.execute(request, cancellation));
-  }
-
   private StatementReply submit(StatementRequest request) {
-    StatementCancellation cancellation = new StatementCancellation();
-    Optional<String> text =
-        Optional.of(request.statement())
-            .filter(own -> !own.equals(SessionWorkspaces.COMMIT))
-            .map(SqlStatement::text);
-    keyed =
-        request.jobSettings().key().map(key -> new KeyedStatement(key, text, cancellation::jobId));
-    OpenStatements.OpenStatement entry = openStatements.start(cancellation, keyed.isPresent());
-    settings.limit(SettingDefinition.TIMEOUT).ifPresent(entry::limitTo);
-    try {
-      StatementReply reply = run(request, cancellation);
-      notices = cancellation.notices().isEmpty() ? notices : cancellation.notices();
-      keyed = keyed.filter(_ -> reply instanceof StatementReply.CopyIn);
-      return switch (reply) {
-        case StatementReply.Done done -> {
-          entry.end();
-          yield done;
-        }
-        case StatementReply.Rows(ResultRowStream rows) ->
-            new StatementReply.Rows(CancellableRowStream.of(rows, entry));
-        case StatementReply.CopyOut(ResultRowStream rows) ->
-            new StatementReply.CopyOut(CancellableRowStream.of(rows, entry));
-        case StatementReply.CopyIn(int columns, CopyInSink sink) ->
-            new StatementReply.CopyIn(
-                columns, CancellableCopyInSink.of(sink, entry, () -> keyed = Optional.empty()));
-      };
-    } catch (RuntimeException e) {
-      entry.end();
-      throw e;
-    }
+    return jobs.submit(request);
   }
 
   private void set(SqlStatement.SetSetting setting) {
-    if (setting.name().equalsIgnoreCase(SettingDefinition.JOB_KEY.name())) {
-      batch.noteKey(setting.value(), transaction.isOpen());
-    }
-    requireRole(setting.name(), setting.value());
-    transaction.set(setting);
-  }
-
-  /** The catalog checks the membership again for each statement. */
-  private void requireRole(String setting, String value) {
-    if (setting.equalsIgnoreCase(SettingDefinition.ROLE.name())
-        && !value.equals(SettingDefinition.ROLE.initial())) {
-      var _ = executor.lastRevocationOf(user.actingAs(Optional.of(value)));
-    }
+    statements.set(setting);
   }
 }

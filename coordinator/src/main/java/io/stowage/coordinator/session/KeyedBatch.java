@@ -478,4 +478,11 @@ final class KeyedBatch {
   private static SqlStatement plain(SqlStatement statement) {
     return statement instanceof SqlStatement.WriteToIceberg iceberg ? iceberg.write() : statement;
   }
+
+  /** A part lasts as long as its transaction. */
+  void endPartUnlessIn(TransactionBlock transaction) {
+    if (!transaction.isOpen()) {
+      endPart();
+    }
+  }
 }

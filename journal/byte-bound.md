@@ -45,3 +45,12 @@ would be equal; hashing whole rows for that costs more, and hashing only keys wo
 Table files are never read remotely. If no worker has the files of both inputs of a partition, one input is computed on a worker
 that has its files, up to the operator that needs it, and only the task outputs on other workers are fetched. With one partition
 of twelve in that state, under a twentieth of the naive bytes moved.
+
+## A bound that was too low
+A fuzzed job once shuffled 27 bytes where it had proven 26, and its seed did not repeat that. The order of events was suspected: grants to running stages, abandoned stages and relays. All of those guesses were wrong.
+A seed's later jobs depend on how many files its earlier ones wrote, so the job had never come again. Replayed from the printed statements, it failed at once.
+
+The files that a second layout does not cover were described with empty statistics, and their zero bytes counted as exact. That is a valid lower bound, but the guard of a transformed plan took it for an upper bound too.
+It held 22 bytes to be at most one, and let the plan pass the point at which it could give way. Such files now have estimated statistics, and are bounded by the bytes of their whole table.
+
+Reading for the wrong cause found a second hole. Stages run on while the guard counts rows, and could be granted spare bytes that its sum had already used. It now has none to spare while it counts.

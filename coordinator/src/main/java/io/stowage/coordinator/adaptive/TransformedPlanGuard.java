@@ -189,6 +189,8 @@ final class TransformedPlanGuard {
    * most {@code rest}. It counts rows if that is likely to prove enough.
    */
   private boolean allows(long bytes, double rest) throws InterruptedException {
+    // Stages run on while rows are counted, and must not be granted what this sum relies on.
+    spareBytes = 0;
     long moved = movedBytes + bytes;
     long most = (long) Math.ceil((double) moved + rest);
     if (naiveBytes() < most && !isSureToFinish && rest > 0 && provesSavings(moved)) {

@@ -39,6 +39,7 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataSize;
 import io.stowage.model.type.Value;
 import java.util.List;
@@ -156,10 +157,13 @@ final class UpperBoundDerivation {
       return OutputSizeUpperBound.ofRows(OutputSizeUpperBound.UNLIMITED, scan.columns());
     }
     List<Integer> fields = data.asStored(scan).fields();
+    // Bytes are counted for all files together, which bounds those of any of them.
+    Table counted =
+        scan.part() instanceof TablePart.InLayout ? part : data.manifest(scan.table()).table();
     return OutputSizeUpperBound.of(
         (double) part.statistics().rows(),
         scan.columns(),
-        column -> stored(part, fields.get(scan.columns().indexOf(column))),
+        column -> stored(counted, fields.get(scan.columns().indexOf(column))),
         Stream.concat(
                 Stream.ofNullable(countedKeys.get(scan)),
                 data.manifest(scan.table()).table().uniqueKeys().stream()

@@ -174,7 +174,7 @@ final class PlanRunnerFixture implements AutoCloseable {
         new Optimizer(tables, topology.cluster(1, ColocationGroup.CLUSTER), settings).plan(query);
     JobPlan plan = checked.plan();
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
-      var data = new AttemptDataTracker(manifests, () -> topology);
+      AttemptDataTracker data = pinTables();
       if (orphaned.isPresent()) {
         data.inherit(InheritedTasks.collect(execution, orphaned.getAsLong(), data.usableWorkers()));
       }
@@ -204,6 +204,10 @@ final class PlanRunnerFixture implements AutoCloseable {
         }
       };
     }
+  }
+
+  AttemptDataTracker pinTables() {
+    return new AttemptDataTracker(manifests, () -> topology);
   }
 
   FinishedJob runNaively(String sql) throws InterruptedException {

@@ -2,7 +2,6 @@ package io.stowage.model.table;
 
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -117,12 +116,13 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
         () -> "layout \"%s\" of table \"%s\" was not pinned".formatted(layout, table.name()));
   }
 
-  /** Some of the table's files. Their rows are counted, but nothing is known of their fields. */
+  /** Some of the table's files. Their rows are counted, and their fields are estimated. */
   private TableManifest subset(Predicate<FileId> included) {
     List<DataFile> kept = files.stream().filter(file -> included.test(file.id())).toList();
     long rows = kept.stream().mapToLong(DataFile::rows).sum();
-    List<FieldStatistics> unknown =
-        Collections.nCopies(table.fields().size(), FieldStatistics.EMPTY);
+    TableStatistics all = table.statistics();
+    List<FieldStatistics> shares =
+        all.fields().stream().map(field -> field.afterDeleting(rows, all.rows())).toList();
     return new TableManifest(
         new Table(
             table.name(),
@@ -131,7 +131,7 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
             table.layoutVersion(),
             table.dataVersion(),
             table.uniqueKeys(),
-            new TableStatistics(rows, rows, kept.size(), unknown)),
+            new TableStatistics(rows, rows, kept.size(), shares)),
         kept);
   }
 

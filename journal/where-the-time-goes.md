@@ -130,3 +130,6 @@ More bytes were sent because free links no longer make workers code hard. The re
    26,204 reads waited for the state's lock, far more than there were callers: a caller gives up after 2 s and asks again, and its first read stays in the queue. Snapshots for system tables took most of the time under that lock.
    Our own export of `system.stages` may have set it off. Reads whose callers have gone must be dropped, and their number bounded.
 6. The commit, with its ping of the holders, is an eighth of a small or medium job.
+
+## One worker on each of 130 machines, with capped links and faults
+**The question.** The two runs above had three workers on each core, free links and no faults. The target has one worker on each machine, links of 100 Mbit/s, pauses and kills. Does the scheduler hold there, and what limits the rate?

@@ -155,7 +155,7 @@ final class CatalogClientService {
                     call.getRequest().size(),
                     LONGEST_WAIT,
                     this::isSendingLog,
-                    () -> answerHere(call)))
+                    () -> answerHere(call, delivery)))
         .orElseGet(() -> EncodedMessage.of(declined()));
   }
 
@@ -175,7 +175,7 @@ final class CatalogClientService {
                 RELAY_DEADLINE));
   }
 
-  private EncodedMessage answerHere(CatalogCall call) {
+  private EncodedMessage answerHere(CatalogCall call, RpcDelivery delivery) {
     requireRoomForRequest(call.getRequest().size());
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
     return runningMember
@@ -187,7 +187,7 @@ final class CatalogClientService {
                 !call.hasOrigin()
                     || isMeant(replica, MembershipMessageCodec.decode(call.getOrigin())))
         .filter(replica -> remembersAll(replica, request, call.getWitnessed()))
-        .flatMap(replica -> reply(replica, request))
+        .flatMap(replica -> reply(replica, request, delivery))
         .orElseGet(() -> EncodedMessage.of(declined()));
   }
 
@@ -247,27 +247,27 @@ final class CatalogClientService {
             .isPresent();
   }
 
-  private <R> Optional<EncodedMessage> reply(RaftReplica replica, CatalogRequest<R> request) {
-    return answer(replica, request)
+  private <R> Optional<EncodedMessage> reply(
+      RaftReplica replica, CatalogRequest<R> request, RpcDelivery delivery) {
+    Optional<R> result =
+        switch (request) {
+          case CatalogCommand<R> command -> answer(replica, command);
+          case CatalogRead<R> query ->
+              replica.read(state -> locations.decryptIn(state.read(query, delivery::isAbandoned)));
+        };
+    return result
         .map(
             answer ->
                 CatalogRequestCodec.answer(request, answer, replica.appliedState().lastNumber()));
   }
 
-  private <R> Optional<R> answer(RaftReplica replica, CatalogRequest<R> request) {
-    return switch (request) {
-      case CatalogCommand<R> command ->
-          replica
-              .appliedState()
-              .propose(
-                  locations.encryptIn(command),
-                  CommandLog.of(
-                      each ->
-                          clock
-                              .now()
-                              .flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
-      case CatalogRead<R> query -> replica.read(state -> locations.decryptIn(state.read(query)));
-    };
+  private <R> Optional<R> answer(RaftReplica replica, CatalogCommand<R> command) {
+    return replica
+        .appliedState()
+        .propose(
+            locations.encryptIn(command),
+            CommandLog.of(
+                each -> clock.now().flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
   }
 
   private CatalogReply backup(BackupPosition position, RpcDelivery delivery) {

@@ -52,8 +52,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,10 +65,10 @@ final class CatalogQueryProcessor {
   private static final int REPLICAS_PER_PAGE = 30_000;
 
   private final ListingSnapshotStore snapshots = new ListingSnapshotStore();
-  private final Lock repairSearch = new ReentrantLock();
-  private final Lock compactionSearch = new ReentrantLock();
-  private final Lock growthSearch = new ReentrantLock();
-  private final Lock partitionListing = new ReentrantLock();
+  private final ReadQueue repairSearch = new ReadQueue();
+  private final ReadQueue compactionSearch = new ReadQueue();
+  private final ReadQueue growthSearch = new ReadQueue();
+  private final ReadQueue partitionListing = new ReadQueue();
   private final CatalogSequence sequence;
   private final NodeRegistry nodes;
   private final TableMetadataStore tables;
@@ -103,7 +102,7 @@ final class CatalogQueryProcessor {
     nights = stores.nights().store();
   }
 
-  Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {
+  Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope, BooleanSupplier left) {
     Namespace names = workspaces.namespaceOf(scope);
     // Otherwise the answer would silently lack what the transaction has written.
     names.requireOpenTransaction();
@@ -137,7 +136,7 @@ final class CatalogQueryProcessor {
               names.tablesAfter(after).limit(pageSize(limit)).map(name -> ownedTable(names, name)),
               nodes.topology());
       case CatalogQuery.ListPartitions(String name) ->
-          inTurn(partitionListing, Suppliers.ofInstance(partitions(names.keyOf(name))));
+          inTurn(partitionListing, left, Suppliers.ofInstance(partitions(names.keyOf(name))));
       case CatalogQuery.ListSecondLayouts(Optional<String> table) ->
           secondLayouts(
               table
@@ -205,16 +204,16 @@ final class CatalogQueryProcessor {
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
       case CatalogQuery.SumReplicaBytesByWorker() -> ready(tables.replicaBytes());
       case CatalogQuery.FindFragmentedTables(int limit) ->
-          inTurn(compactionSearch, () -> searches.fragmentedTables(pageSize(limit)));
+          inTurn(compactionSearch, left, () -> searches.fragmentedTables(pageSize(limit)));
       case CatalogQuery.ReadGoals(String name) ->
           ready(tables.versionsOf(names.keyOf(name)).goals());
       case CatalogQuery.FindUnmetGoals(String name) -> searches.unmetGoals(names.keyOf(name));
       case CatalogQuery.FindOvergrownTables(Optional<String> only) ->
-          inTurn(growthSearch, () -> searches.overgrownTables(only));
+          inTurn(growthSearch, left, () -> searches.overgrownTables(only));
       case CatalogQuery.FindGroupFamily find -> searches.groupFamily(find, attempts);
       case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
-      case CatalogQuery.FindRepairs find -> inTurn(repairSearch, () -> searches.repairs(find));
+      case CatalogQuery.FindRepairs find -> inTurn(repairSearch, left, () -> searches.repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files, _) ->
           replicas.garbage(worker, files, garbageHints.since(since, worker));
       case CatalogQuery.ListLiveAttempts() ->
@@ -315,11 +314,11 @@ final class CatalogQueryProcessor {
         .list(history, list.name(), list.after());
   }
 
-  Supplier<?> prepareFromSnapshot(SnapshotQuery<?> request) {
+  Supplier<?> prepareFromSnapshot(SnapshotQuery<?> request, BooleanSupplier left) {
     ListingSnapshot snapshot = snapshots.get(request.snapshot());
     Supplier<?> answer = () -> snapshot.answer(request.query());
     return request.query() instanceof CatalogQuery.ListPartitions
-        ? inTurn(partitionListing, () -> answer)
+        ? inTurn(partitionListing, left, () -> answer)
         : answer;
   }
 
@@ -350,15 +349,9 @@ final class CatalogQueryProcessor {
    * search that outlasts its deadline is sent again. The repeats then find its results cached,
    * where side by side they would fill the heap.
    */
-  private static Supplier<?> inTurn(Lock turn, Supplier<Supplier<?>> search) {
-    return () -> {
-      turn.lock();
-      try {
-        return search.get().get();
-      } finally {
-        turn.unlock();
-      }
-    };
+  private static Supplier<?> inTurn(
+      ReadQueue queue, BooleanSupplier left, Supplier<Supplier<?>> search) {
+    return () -> queue.inTurn(left, () -> search.get().get());
   }
 
   private static Supplier<Object> ready(Object reply) {

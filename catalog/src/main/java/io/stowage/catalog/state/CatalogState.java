@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import java.util.function.BooleanSupplier;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.night.NightCallProcessor;
@@ -10,7 +11,6 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.replay.RollingUpgrades;
 import io.stowage.catalog.replay.TrackingByName;
-import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRead;
@@ -76,6 +76,7 @@ public final class CatalogState {
   private final CommandProposer proposer;
   private final ClusterRestorer restorer;
   private final NightStore nights;
+  private final ReadQueue reads = new ReadQueue();
 
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
@@ -299,27 +300,37 @@ public final class CatalogState {
     return (R) reply;
   }
 
-  @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
   public <R> R read(CatalogRead<R> request) {
+    return read(request, () -> false);
+  }
+
+  /** Answers a query, or throws if its caller has {@code left} by the time of its turn. */
+  @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
+  public <R> R read(CatalogRead<R> request, BooleanSupplier left) {
     originState.requireTrusted();
     Supplier<?> answer =
         switch (request) {
-          case CatalogQuery<R> query -> prepare(query, SessionScope.NONE);
-          case SessionQuery<R> scoped -> prepare(scoped.query(), scoped.scope());
+          case CatalogQuery<R> query ->
+              underLock(left, () -> queries.prepare(query, SessionScope.NONE, left));
+          case SessionQuery<R> scoped ->
+              underLock(left, () -> queries.prepare(scoped.query(), scoped.scope(), left));
           case SnapshotQuery<R> earlier ->
               (CatalogQuery<?>) earlier.query() instanceof CatalogQuery.ListTableHistory list
-                  ? () -> listHistory(earlier.snapshot(), list)
-                  : queries.prepareFromSnapshot(earlier);
+                  ? () -> underLock(left, () -> queries.listHistory(earlier.snapshot(), list))
+                  : queries.prepareFromSnapshot(earlier, left);
         };
     return (R) answer.get();
   }
 
-  private synchronized HistoryPage listHistory(long snapshot, CatalogQuery.ListTableHistory list) {
-    return queries.listHistory(snapshot, list);
-  }
-
-  private synchronized Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope) {
-    return queries.prepare(query, scope);
+  /** Only one read at a time asks for the lock, so a command never waits behind a queue of them. */
+  private <T> T underLock(BooleanSupplier left, Supplier<T> read) {
+    return reads.inTurn(
+        left,
+        () -> {
+          synchronized (this) {
+            return read.get();
+          }
+        });
   }
 
   /** The heap that tables, views and grants take. */

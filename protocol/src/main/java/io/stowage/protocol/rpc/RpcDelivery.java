@@ -16,6 +16,7 @@ public final class RpcDelivery {
 
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private volatile boolean awaited;
+  private volatile boolean abandoned;
   private volatile BooleanSupplier progresses = () -> false;
 
   /** The caller's deadline does not run out while this condition holds. It must not block. */
@@ -34,6 +35,15 @@ public final class RpcDelivery {
 
   public void end() {
     ended.complete(null);
+  }
+
+  /** Whether the caller has withdrawn the call or hung up. */
+  public boolean isAbandoned() {
+    return abandoned;
+  }
+
+  void abandon() {
+    abandoned = true;
   }
 
   boolean progresses() {

@@ -113,6 +113,7 @@ final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
           delivery.end();
         };
     if (open.remove(call) == null) {
+      delivery.abandon();
       end.run();
       return;
     }

@@ -175,6 +175,33 @@ class RpcTransportTest {
   }
 
   @Test
+  void workThatRunsToCompletionLearnsThatItsCallerHasLeft() throws Exception {
+    var delivered = new CompletableFuture<RpcDelivery>();
+    var ended = new CompletableFuture<Void>();
+    RpcService tracking =
+        new RpcService("the echo")
+            .answersAndTracks(
+                HANG,
+                (_, delivery) -> {
+                  delivery.whenEnded(() -> ended.complete(null));
+                  delivered.complete(delivery);
+                  return work.join();
+                });
+    try (RpcTransport other = new RpcTransport(secrets)) {
+      var call =
+          new RpcStub(client, other.serve(NodeAddress.loopback(0), tracking), "the echo")
+              .start(HANG, "", Optional.empty(), answer -> answer);
+      assertThat(delivered.get().isAbandoned()).isFalse();
+
+      call.cancel(false);
+      ended.get(LONG.toSeconds(), TimeUnit.SECONDS);
+
+      assertThat(delivered.get().isAbandoned()).isTrue();
+      work.complete("late");
+    }
+  }
+
+  @Test
   void aCallerThatGivesUpCancelsTheWork() {
     start(HANG, "x".repeat(1 << 20)).cancel(false);
     assertCancelled();

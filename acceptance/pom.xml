@@ -81,43 +81,4 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
-  <profiles>
-    <!-- The scripts in scripts/bugs start clusters of their own, so they run once the other tests have ended. -->
-    <profile>
-      <id>reproductions</id>
-      <activation>
-        <property>
-          <name>!reproductions.skip</name>
-        </property>
-        <file>
-          <exists>/usr/bin/python3</exists>
-        </file>
-      </activation>
-      <build>
-        <plugins>
-          <plugin>
-            <groupId>org.codehaus.mojo</groupId>
-            <artifactId>exec-maven-plugin</artifactId>
-            <executions>
-              <execution>
-                <phase>integration-test</phase>
-                <goals>
-                  <goal>exec</goal>
-                </goals>
-                <configuration>
-                  <skip>${skipTests}</skip>
-                  <workingDirectory>${project.basedir}/..</workingDirectory>
-                  <executable>${project.basedir}/../scripts/bugs/run</executable>
-                  <arguments>
-                    <argument>--logs</argument>
-                    <argument>${project.build.directory}/reproductions</argument>
-                  </arguments>
-                </configuration>
-              </execution>
-            </executions>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
-  </profiles>
 </project>

@@ -32,3 +32,7 @@ All its processes together peaked at 10.5 GB of resident memory, sampled every t
 **What had to change first.** `stowage up` drew ports at random, and took one as free if nothing listened on it. A node that is down or
 not yet started does not listen, and with several clusters at a time we estimated a clash in one run of three. All of a user's clusters
 now take ports in turn from one counter. The catalog's tests keep their ports apart within one JVM, so that module has one lane.
+
+## The reproductions run beside the unit tests
+At 0062ef1b7 `.ci/run` took 38 minutes: about 15 for the chain of modules, 16 for the acceptance tests and 7 for the reproductions. The chain leaves most cores idle, since the catalog and the coordinator each compile on one thread.
+The reproductions need only `./stowage`, so the module `launcher` now runs them as soon as that is built.

@@ -11,8 +11,8 @@
   <artifactId>stowage-launcher</artifactId>
   <packaging>pom</packaging>
   <description>
-    Has ./stowage build and train itself while the other modules are being tested. The acceptance tests would otherwise all wait
-    two minutes for that.
+    Has ./stowage build and train itself, and then runs the scripts in scripts/bugs, while the other modules are being tested. Those
+    wait for each other, and leave most cores idle.
   </description>
 
   <build>
@@ -39,4 +39,44 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>reproductions</id>
+      <activation>
+        <property>
+          <name>!reproductions.skip</name>
+        </property>
+        <file>
+          <exists>/usr/bin/python3</exists>
+        </file>
+      </activation>
+      <build>
+        <plugins>
+          <plugin>
+            <groupId>org.codehaus.mojo</groupId>
+            <artifactId>exec-maven-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>reproductions</id>
+                <phase>integration-test</phase>
+                <goals>
+                  <goal>exec</goal>
+                </goals>
+                <configuration>
+                  <skip>${skipTests}</skip>
+                  <workingDirectory>${project.basedir}/..</workingDirectory>
+                  <executable>${project.basedir}/../scripts/bugs/run</executable>
+                  <arguments>
+                    <argument>--logs</argument>
+                    <argument>${project.build.directory}/reproductions</argument>
+                  </arguments>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -255,10 +255,8 @@ final class CatalogClientService {
           case CatalogRead<R> query ->
               replica.read(state -> locations.decryptIn(state.read(query, delivery::isAbandoned)));
         };
-    return result
-        .map(
-            answer ->
-                CatalogRequestCodec.answer(request, answer, replica.appliedState().lastNumber()));
+    return result.map(
+        answer -> CatalogRequestCodec.answer(request, answer, replica.appliedState().lastNumber()));
   }
 
   private <R> Optional<R> answer(RaftReplica replica, CatalogCommand<R> command) {
@@ -267,7 +265,8 @@ final class CatalogClientService {
         .propose(
             locations.encryptIn(command),
             CommandLog.of(
-                each -> clock.now().flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
+                each ->
+                    clock.now().flatMap(now -> replica.apply(each, now, smallestHeap.bytes()))));
   }
 
   private CatalogReply backup(BackupPosition position, RpcDelivery delivery) {

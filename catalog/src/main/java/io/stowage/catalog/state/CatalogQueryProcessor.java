@@ -213,7 +213,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.FindGroupFamily find -> searches.groupFamily(find, attempts);
       case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
-      case CatalogQuery.FindRepairs find -> inTurn(repairSearch, left, () -> searches.repairs(find));
+      case CatalogQuery.FindRepairs find ->
+          inTurn(repairSearch, left, () -> searches.repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files, _) ->
           replicas.garbage(worker, files, garbageHints.since(since, worker));
       case CatalogQuery.ListLiveAttempts() ->

@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import java.util.function.BooleanSupplier;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.night.NightCallProcessor;
@@ -45,6 +44,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 

@@ -41,7 +41,7 @@ class ReadQueueTest {
     var read = new FutureTask<>(() -> state.read(new CatalogQuery.ListUsers(), left));
     Thread thread = Thread.ofPlatform().daemon().start(read);
     while (thread.getState() != waits) {
-      Thread.yield();
+      Thread.onSpinWait();
     }
     return read;
   }

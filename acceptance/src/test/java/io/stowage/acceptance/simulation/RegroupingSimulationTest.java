@@ -18,4 +18,15 @@ class RegroupingSimulationTest {
     }
     assertThat(reached).contains("group resized", "group moved", "groups merged");
   }
+
+@Test
+  void nothingIsWrongOrLostWhileAGroupGainsAndLosesMirrors() {
+    Set<String> reached = new HashSet<>();
+    for (long seed = 0; seed < Long.getLong("seeds", 4); seed++) {
+      SimulationResult result = SimulationRunner.runMirrors(seed);
+      assertThat(result.violation()).as("seed %d", seed).isEmpty();
+      reached.addAll(result.counts().keySet());
+    }
+    assertThat(reached).contains("table mirrored");
+  }
 }

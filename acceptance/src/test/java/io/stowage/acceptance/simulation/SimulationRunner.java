@@ -52,6 +52,10 @@ public final class SimulationRunner {
     return runAlone(REGROUPING, seed, false);
   }
 
+  static SimulationResult runMirrors(long seed) {
+    return runAlone(load("MirrorsScenario"), seed, false);
+  }
+
   static SimulationResult runHousekeeping(long seed) {
     return runAlone(load("HousekeepingScenario"), seed, false);
   }

@@ -8,6 +8,7 @@ import java.util.Optional;
  *
  * @param reusedRows those of the output rows that were kept from the job's last run
  * @param fallback why the job did not run with the planner that was asked for
+ * @param group the id of the co-location group that it ran in, or zero
  */
 public record JobMetrics(
     long queuedMs,
@@ -25,7 +26,7 @@ public record JobMetrics(
     int retries,
     int workers,
     Optional<String> fallback,
-    Optional<LayoutUsage> layoutUsage) {
+    Optional<LayoutUsage> layoutUsage, long group) {
   public static final JobMetrics NONE = ofOutput(0);
 
   /** For a job of which only the number of rows is still known. */
@@ -60,7 +61,6 @@ public record JobMetrics(
         0,
         retries,
         workers,
-        Optional.empty(),
-        Optional.empty());
+        Optional.empty(), Optional.empty(), 0);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.placement;
 
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -133,6 +134,15 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     int index = indexOfSlice(tableSlices, slice);
     ColocationGroup group = tableSlices.group();
     return group.spansCluster() ? homes.get(index) : homeOfHash(group.point(index));
+  }
+
+  /** The copyset of the slice in which some rows begin, on a {@linkplain GroupMirrors mirror}. */
+  public Copyset homeOfRows(Scheme tableSlices, RoutingInterval rows, int shift) {
+    int slice = rows.from().map(tableSlices::partitionOf).orElse(0);
+    ColocationGroup group = tableSlices.group();
+    return shift == GroupMirrors.HOME || group.spansCluster()
+        ? homeOfSlice(tableSlices, slice)
+        : homeOfHash(group.point(indexOfSlice(tableSlices, slice)) + ((long) shift << Integer.SIZE));
   }
 
   /** The position of {@link #homeOfSlice} among the {@linkplain #homesOf homes of its group}. */

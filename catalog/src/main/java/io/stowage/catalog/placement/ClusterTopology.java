@@ -37,14 +37,31 @@ public record ClusterTopology(
     SortedMap<WorkerId, RegisteredWorker> workers,
     List<RegisteredCoordinator> coordinators,
     ClusterPlacement placement,
-    int clusterVersion) {
+    int clusterVersion,
+    List<GroupMirrors> mirrors) {
+
+  /** Of a cluster in which no group has mirrors. */
+  public ClusterTopology(long version, SortedMap<WorkerId, RegisteredWorker> workers, List<RegisteredCoordinator> coordinators, ClusterPlacement placement, int clusterVersion) {
+    this(version, workers, coordinators, placement, clusterVersion, List.of());
+  }
+
   public ClusterTopology {
+    mirrors = List.copyOf(mirrors);
     workers = Collections.unmodifiableSortedMap(new TreeMap<>(workers));
     coordinators = List.copyOf(coordinators);
   }
 
   public Optional<RegisteredWorker> worker(WorkerId id) {
     return Optional.ofNullable(workers.get(id));
+  }
+
+  public GroupMirrors mirrorsOf(ColocationGroup group) {
+    for (GroupMirrors each : mirrors) {
+      if (each.group() == group.id() && !group.spansCluster()) {
+        return each;
+      }
+    }
+    return GroupMirrors.NONE;
   }
 
   /** The workers that take new work. */

@@ -274,13 +274,12 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    *
    * @param crossings what jobs have moved between groups
    * @param uses how jobs have lately used the tables that they read most
-   * @param busy the workers that have long had more work than they can do
    * @param occupied the workers whose cores or links have nothing to spare just now
    */
   record FindMisplacedTables(
       List<LayoutUsage.GroupCrossing> crossings,
       List<TableUse> uses,
-      List<WorkerId> busy,
+      
       List<WorkerId> occupied)
       implements CatalogQuery<List<MisplacedTable>> {}
 

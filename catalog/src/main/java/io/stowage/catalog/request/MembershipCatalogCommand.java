@@ -1,5 +1,6 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -94,6 +95,9 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
    */
   record StorePlacement(long topologyVersion, PlacementChange change)
       implements MembershipCatalogCommand<Long> {}
+
+  /** Replaces the mirrors of all groups. Repair does the rest. Replies with the topology's version. */
+  record SetMirrors(List<GroupMirrors> mirrors) implements MembershipCatalogCommand<Long> {}
 
   /**
    * Starts a new incarnation. The jobs of earlier ones can be taken over.

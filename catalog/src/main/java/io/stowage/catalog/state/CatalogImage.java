@@ -193,8 +193,7 @@ public final class CatalogImage {
             List.of(),
             nodes.lastUnrecordedPublisher(),
             nodes.hasUnboundViews(),
-            nodes.placementDue(),
-            List.of());
+            nodes.placementDue(), List.of(), nodes.mirrors());
     // Forget the revocations: a revoked replica may since have become one of the last.
     var copies =
         new ReplicaTracker.Image(

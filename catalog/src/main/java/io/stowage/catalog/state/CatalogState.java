@@ -422,6 +422,7 @@ public final class CatalogState {
         replicas.emptyLostLayouts();
         yield version;
       }
+      case MembershipCatalogCommand.SetMirrors set -> nodes.setMirrors(set.mirrors());
       case MembershipCatalogCommand.StorePlacement store -> {
         long version = nodes.store(store);
         replicas.emptyLostLayouts();

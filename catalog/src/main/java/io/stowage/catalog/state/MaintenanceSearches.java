@@ -74,7 +74,7 @@ final class MaintenanceSearches {
       ReplicaSurvey survey =
           Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
       replicaSurvey = new SoftReference<>(survey);
-      var files = new SurveyedFiles(tables, stateLock);
+      var files = new SurveyedFiles(tables, topology, stateLock);
       var obstacles =
           new RepairObstacles(
               replicas.barred(), Set.copyOf(query.failedRoutes()), Set.copyOf(query.unreadable()));

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -58,7 +59,7 @@ final class NodeRegistry {
       long lastUnrecordedPublisher,
       boolean hasUnboundViews,
       boolean placementDue,
-      List<WorkerId> givenUp) {
+      List<WorkerId> givenUp, List<GroupMirrors> mirrors) {
     static final Image EMPTY =
         new Image(
             1,
@@ -68,9 +69,7 @@ final class NodeRegistry {
             UNFOUNDED,
             List.of(),
             0,
-            false,
-            false,
-            List.of());
+            false, false, List.of(), List.of());
   }
 
   private final CatalogSequence sequence;
@@ -88,6 +87,7 @@ final class NodeRegistry {
   /** The absent workers that are to lose their places in the next placement. */
   private final Set<WorkerId> givenUp;
 
+  private List<GroupMirrors> mirrors;
   private long version;
   private volatile int clusterVersion;
 
@@ -113,6 +113,7 @@ final class NodeRegistry {
     hasUnboundViews = image.hasUnboundViews();
     placementDue = image.placementDue();
     givenUp = new TreeSet<>(image.givenUp());
+    mirrors = image.mirrors();
   }
 
   Image image() {
@@ -126,7 +127,7 @@ final class NodeRegistry {
         lastUnrecordedPublisher,
         hasUnboundViews,
         placementDue,
-        List.copyOf(givenUp));
+        List.copyOf(givenUp), mirrors);
   }
 
   long version() {
@@ -181,8 +182,7 @@ final class NodeRegistry {
               version,
               inOrder(),
               List.copyOf(coordinators.values()),
-              placement.orElseGet(() -> CopysetScatterPolicy.of(upWorkers()).first()),
-              clusterVersion);
+              placement.orElseGet(() -> CopysetScatterPolicy.of(upWorkers()).first()), clusterVersion, mirrors);
     }
     return topology;
   }
@@ -368,6 +368,14 @@ final class NodeRegistry {
       }
       placementDue = !current;
       givenUp.clear();
+    }
+    return version;
+  }
+
+  long setMirrors(List<GroupMirrors> next) {
+    if (!next.equals(mirrors)) {
+      mirrors = List.copyOf(next);
+      version = sequence.next();
     }
     return version;
   }

@@ -17,25 +17,22 @@ import java.util.stream.Stream;
 /**
  * Finds the next steps for the tables of one co-location group. Its <em>leader</em> is the largest
  * table that jobs keep reading, unless a wider one has a declared width. Only the leader changes
- * the group's width, for its bytes or for the group's load. The others follow when that pays:
+ * the group's width. The others follow when that pays:
  *
  * <pre>
  *                                        scans   shipments   last_night
  *   at first                               8         8           8
- *   the group is busy; SLICES 16          16         8           8
+ *   scans has grown; SLICES 16            16         8           8
  *   joins move shipments; WITH scans      16        16           8
- *   a calm day; SLICES 8                   8        16           8
+ *   it shrinks; SLICES 8                   8        16           8
  *   jobs read shipments; WITH scans        8         8           8
  * </pre>
  */
 final class GroupSettler {
-  /** How many times wider than its bytes call for a busy group may get. */
-  private static final int MOST_WIDENING_FOR_LOAD = 16;
-
   /** A table of this size is written again in a second, so it need only be in regular use. */
   private static final long CHEAP_BYTES = 32 << 20;
 
-  private final ClusterTopology topology;
+  
   private final GroupWidthPolicy widths;
   private final RegroupingEvidence evidence;
   private final List<GroupedTable> members;
@@ -57,7 +54,7 @@ final class GroupSettler {
       ClusterTopology topology,
       RegroupingEvidence evidence,
       Map<String, Long> moved) {
-    this.topology = topology;
+    
     this.widths = topology.groupWidths();
     this.evidence = evidence;
     this.members = members;
@@ -100,7 +97,7 @@ final class GroupSettler {
       }
     }
     if (steps.isEmpty() && widths.isDivided()) {
-      widenIfBusy(leader.get()).or(() -> narrowIfCalm(leader.get())).ifPresent(steps::add);
+      narrowIfShrunk(leader.get()).ifPresent(steps::add);
     }
     return steps;
   }
@@ -131,7 +128,7 @@ final class GroupSettler {
     }
     return partner
         .filter(other -> !member.liesWith(other) && !isWideEnough(member, other))
-        .filter(other -> other.group().declared() || mustMove(member) || pays(member, other, first))
+        .filter(other -> other.group().declared() || mustMove(member) || pays(member, other))
         .map(other -> MisplacedTable.joining(member.name(), other.name()));
   }
 
@@ -145,7 +142,7 @@ final class GroupSettler {
     return isFromSmallCluster(member) || (!mayLead(member) && evidence.readsPayFor(member));
   }
 
-  private boolean pays(GroupedTable member, GroupedTable partner, GroupedTable first) {
+  private boolean pays(GroupedTable member, GroupedTable partner) {
     if (member.bytes() <= CHEAP_BYTES
         && !member.isTooSmallFor(member.width(), widths)
         && evidence.isEstablished(member)
@@ -153,13 +150,11 @@ final class GroupSettler {
       return true;
     }
     if (member.width() > partner.width()) {
-      return evidence.readsPayFor(member)
-          && (member.isTooSmallFor(member.width(), widths)
-              || !evidence.overloadWorkersOf(members, first));
-    }
+      return evidence.readsPayFor(member);
+}
     // Where both lie on all workers, a join moves nothing, but has only the narrower's tasks.
     boolean lacksCores =
-        member.group().liesWith(partner.group()) || evidence.overloadWorkersOf(members, member);
+        member.group().liesWith(partner.group());
     return evidence.bytesPayFor(moved.getOrDefault(member.name(), 0L), List.of(member))
         || (lacksCores && evidence.readsPayFor(member));
   }
@@ -199,34 +194,11 @@ final class GroupSettler {
         && !widths.spansCluster(member.width());
   }
 
-  private Optional<MisplacedTable> widenIfBusy(GroupedTable first) {
-    int width = widths.rounded(2 * first.width());
-    boolean widens =
-        !first.group().spansCluster()
-            && width <= MOST_WIDENING_FOR_LOAD * widths.widthFor(first.bytes())
-            && !first.isTooSmallFor(width, widths)
-            && evidence.overloadWorkersOf(members, first)
-            && evidence.hasRoomToDouble(first.group());
-    return Optional.of(MisplacedTable.resizing(first.name(), width)).filter(_ -> widens);
-  }
-
-  /** To the fewest slices that the bytes allow and that the load would leave calm. */
-  private Optional<MisplacedTable> narrowIfCalm(GroupedTable first) {
+  /** To the fewest slices that the bytes allow. */
+  private Optional<MisplacedTable> narrowIfShrunk(GroupedTable first) {
     double bytes = members.getFirst().bytes();
-    if (first.group().declared()
-        || !widths.hasSlicesToSpare(first.width(), bytes)
-        || !evidence.wasOftenRead(first)) {
-      return Optional.empty();
-    }
-    return Stream.iterate(
-            widths.widthFor(bytes), width -> 3L * width <= 2L * first.width(), width -> 2 * width)
-        .filter(
-            width -> {
-              ColocationGroup narrower =
-                  GroupCopysetChooser.resized(topology, first.group(), width);
-              return narrower.spansCluster() || evidence.wouldLeaveCalm(members, narrower);
-            })
-        .findFirst()
-        .map(width -> MisplacedTable.narrowing(first.name(), width));
+    int width = widths.widthFor(bytes);
+    boolean narrows = !first.group().declared() && widths.hasSlicesToSpare(first.width(), bytes) && evidence.wasOftenRead(first);
+    return Optional.of(MisplacedTable.narrowing(first.name(), width)).filter(_ -> narrows);
   }
 }

@@ -1,5 +1,7 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.layout.Scheme;
 import com.google.common.collect.Iterators;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
@@ -170,26 +172,30 @@ final class LiveFileIndex {
   }
 
   /** The attempts whose files belong to published tables that want them on different workers. */
-  Set<Long> contestedAttempts() {
+  Set<Long> contestedAttempts(ClusterTopology topology) {
     return cloned.stream()
         .filter(
             attempt ->
                 keysOf(attempt).stream()
                         .filter(key -> !StorageKeys.isPrivate(key))
                         .flatMap(key -> versionsOf.apply(key).current().stream())
-                        .map(version -> placeOf(version, attempt))
+                        .map(version -> placeOf(version, attempt, topology))
                         .distinct()
                         .count()
                     > 1)
         .collect(Collectors.toSet());
   }
 
-  /** Files without a declared place follow the first of their run that the table has. */
-  private static Object placeOf(TableVersion version, long attempt) {
+  /**
+   * Files without a declared place follow the first of their run that the table has. Each table of a
+   * group with mirrors has its own choice among those.
+   */
+  private static Object placeOf(TableVersion version, long attempt, ClusterTopology topology) {
     TablePartitioning partitioning = version.table().layout().partitioning();
-    return partitioning instanceof TablePartitioning.Partitioned partitioned
-        ? partitioned.slices()
-        : List.of(partitioning, version.files().positions().getOrDefault(attempt, new BitSet()));
+    if (partitioning instanceof TablePartitioning.Partitioned(var _, var _, Scheme slices)) {
+      return topology.mirrorsOf(slices.group()).isEmpty() ? slices : version.table().name();
+    }
+    return List.of(partitioning, version.files().positions().getOrDefault(attempt, new BitSet()));
   }
 
   /**

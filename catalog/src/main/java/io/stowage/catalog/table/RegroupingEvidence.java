@@ -23,29 +23,20 @@ final class RegroupingEvidence {
   private static final long JOB_BYTES = GroupWidthPolicy.SLICE_BYTES / 64;
 
   /** A wrong width is taken to cost each reader one part in so many of a rewrite. */
-  private static final int READS_FOR_A_REWRITE = 8;
+  private static final int READS_FOR_A_REWRITE = TableUse.OFTEN;
 
   /** Cores and links that users' jobs are waiting for count so many times. */
   private static final int PRICE_AT_PEAK = TableUse.REMEMBERED_READS / READS_FOR_A_REWRITE;
 
-  /**
-   * Tasks have as little as a fifth of a full machine's time. A group whose tasks take less than
-   * this share of its workers' cores is not what keeps them busy.
-   */
-  private static final double SHARE_OF_A_BUSY_GROUP = 0.1;
-
-  /** Half of that, so that no load both fits a width and calls for a wider one. */
-  private static final double SHARE_OF_A_CALM_GROUP = SHARE_OF_A_BUSY_GROUP / 2;
-
   private final ClusterTopology topology;
-  private final Set<WorkerId> busy;
+  
   private final Set<WorkerId> occupied;
   private final Map<String, TableUse> uses = new HashMap<>();
   private final Map<ColocationGroup, Set<WorkerId>> workers = new HashMap<>();
 
   RegroupingEvidence(ClusterTopology topology, CatalogQuery.FindMisplacedTables query) {
     this.topology = topology;
-    busy = Set.copyOf(query.busy());
+    
     occupied = Set.copyOf(query.occupied());
     query.uses().forEach(use -> uses.put(use.table(), use));
   }
@@ -68,9 +59,7 @@ final class RegroupingEvidence {
   }
 
   private long readsOf(GroupedTable table) {
-    return useOf(table).latestReads().stream()
-        .filter(attempt -> attempt > table.table().layoutVersion())
-        .count();
+    return useOf(table).readsOf(table.table());
   }
 
   /** Whether saving so many moved bytes is worth writing all these tables again. */
@@ -82,59 +71,22 @@ final class RegroupingEvidence {
                 .sum();
   }
 
-  /** Whether most workers of a table have long been busy, and these tables are a cause of that. */
-  boolean overloadWorkersOf(List<GroupedTable> tables, GroupedTable table) {
-    return areMostIn(busy, table)
-        && coresUsedBy(tables) >= SHARE_OF_A_BUSY_GROUP * coresOf(table.group());
-  }
-
-  /** Whether these tables' jobs would leave the workers of a group much to spare. */
-  boolean wouldLeaveCalm(List<GroupedTable> tables, ColocationGroup group) {
-    return coresUsedBy(tables) <= SHARE_OF_A_CALM_GROUP * coresOf(group);
-  }
-
   /** Whether most workers of a table have no core or link to spare. */
   boolean isAtPeak(GroupedTable table) {
-    return areMostIn(occupied, table);
-  }
-
-  /** Twice the width needs as many idle machines again as the group has. */
-  boolean hasRoomToDouble(ColocationGroup group) {
-    Set<WorkerId> own = workersOf(group);
-    int idle =
-        Sets.difference(
-                topology.liveMachines(topology.workers().keySet()),
-                topology.liveMachines(Sets.union(own, busy)))
-            .size();
-    return idle >= topology.liveMachines(own).size();
+    if (occupied.isEmpty()) {
+      return false;
+    }
+    Set<WorkerId> own = workersOf(table.group());
+    return 2 * Sets.intersection(own, occupied).size() > own.size();
   }
 
   private TableUse useOf(GroupedTable table) {
     TableUse use = uses.get(table.name());
-    return use == null ? new TableUse(table.name(), List.of(), 0) : use;
+    return use == null ? new TableUse(table.name(), List.of()) : use;
   }
 
   private int priceOn(GroupedTable table) {
     return isAtPeak(table) ? PRICE_AT_PEAK : 1;
-  }
-
-  private boolean areMostIn(Set<WorkerId> some, GroupedTable table) {
-    if (some.isEmpty()) {
-      return false;
-    }
-    Set<WorkerId> own = workersOf(table.group());
-    return 2 * Sets.intersection(own, some).size() > own.size();
-  }
-
-  private double coresUsedBy(List<GroupedTable> tables) {
-    return tables.stream().mapToLong(table -> useOf(table).millicores()).sum() / 1000.0;
-  }
-
-  private int coresOf(ColocationGroup group) {
-    return workersOf(group).stream()
-        .flatMap(id -> topology.worker(id).stream())
-        .mapToInt(worker -> worker.spec().cores())
-        .sum();
   }
 
   private Set<WorkerId> workersOf(ColocationGroup group) {

@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.layout.RoutingInterval;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -79,14 +80,14 @@ final class ReplicaRepairFinder {
    *
    * @param derived whether they could be built again from the table, so that two replicas suffice
    * @param current whether they are those of the table's current version
+   * @param shifts those of the {@linkplain GroupMirrors mirrors} on which they belong
    */
   private record FilesToKeep(
       String key,
       String table,
       StoredFileSet files,
       Layout layout,
-      boolean derived,
-      boolean current) {}
+      boolean derived, boolean current, List<Integer> shifts) {}
 
   private final ClusterTopology topology;
   private final Set<WorkerId> placed;
@@ -130,9 +131,8 @@ final class ReplicaRepairFinder {
     var findings = new Findings(new ArrayList<>(), new HashMap<>());
     List<TableVersion> newer = new ArrayList<>();
     boolean hasVectors = hasVectors(versionSet);
-    for (TableVersion version : versionSet.versions()) {
-      for (FilesToKeep kept :
-          filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent())) {
+    List<Integer> shifts = MirrorsOfTable.shiftsOf(versionSet, topology);
+    for (TableVersion version : versionSet.versions()) { for (FilesToKeep kept : filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent(), shifts)) {
         Map<List<?>, List<WorkerId>> holdersOfRuns = holdersOfRuns(versionSet, kept, chosen);
         kept.files()
             .among(chosen)
@@ -177,14 +177,14 @@ final class ReplicaRepairFinder {
     return versionSet.versions().stream().anyMatch(version -> !version.deletionVectors().isEmpty());
   }
 
-  private static List<FilesToKeep> filesToKeep(String key, TableVersion version, boolean current) {
+  private static List<FilesToKeep> filesToKeep(String key, TableVersion version, boolean current, List<Integer> shifts) {
     Table table = version.table();
     List<FilesToKeep> all = new ArrayList<>();
-    all.add(new FilesToKeep(key, table.name(), version.files(), table.layout(), false, current));
+    all.add(new FilesToKeep(key, table.name(), version.files(), table.layout(), false, current, shifts));
     for (SecondLayout layout : table.secondLayouts()) {
       all.add(
           new FilesToKeep(
-              key, table.name(), version.filesOf(layout).files(), layout.layout(), true, current));
+              key, table.name(), version.filesOf(layout).files(), layout.layout(), true, current, shifts));
     }
     return all;
   }
@@ -298,10 +298,8 @@ final class ReplicaRepairFinder {
   private UsualGoal usualGoal(FilesToKeep kept, List<StoredFile> files, List<WorkerId> holders) {
     StoredFile data = files.getFirst();
     List<List<WorkerId>> sources = sourcesOf(files);
-    Optional<List<WorkerId>> declared =
-        kept.current()
-            ? home(kept.layout().partitioning(), data.group(), data.index())
-            : Optional.empty();
+    Optional<List<List<WorkerId>>> declared =
+        kept.current() ? homes(kept, data.group(), data.index()) : Optional.empty();
     // A file of an old version stays where it is. It may be current under another name, and the
     // two must not pull it to and fro. So does one of a transaction, which may follow another file.
     boolean stays =
@@ -311,18 +309,18 @@ final class ReplicaRepairFinder {
     return goals.computeIfAbsent(
         List.of(holders, sources, declared, kept.derived(), stays),
         _ -> {
-          List<WorkerId> copyset = declared.orElseGet(() -> homeAround(holders));
-          Stream<WorkerId> staying =
+          List<List<WorkerId>> copysets = declared.orElseGet(() -> List.of(homeAround(holders)));
+Stream<WorkerId> staying =
               data.sources().stream().filter(source -> stays && placed.contains(source));
           List<WorkerId> home =
               Stream.concat(
-                      (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream(), staying)
+                      copysets.stream().flatMap(copyset -> (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream()), staying)
                   .distinct()
                   .toList();
           return new UsualGoal(
               home,
               ReplicaGoal.of(topology, sources, home, _ -> false),
-              copyset.size() >= Copyset.COPIES && copyset.stream().allMatch(topology::serves));
+              copysets.stream().allMatch(copyset -> copyset.size() >= Copyset.COPIES && copyset.stream().allMatch(topology::serves)));
         });
   }
 
@@ -331,17 +329,21 @@ final class ReplicaRepairFinder {
     return copyset.stream().filter(topology::serves).limit(Copyset.SAFE_COPIES).toList();
   }
 
-  /** Returns the workers that should hold the file, or empty if it may be anywhere. */
-  private Optional<List<WorkerId>> home(
-      TablePartitioning partitioning, AttemptFileGroup group, int index) {
-    return switch (partitioning) {
+  /**
+   * Returns the copysets that should hold the file, or empty if it may be anywhere. A transaction
+   * leaves the choice among mirrors to the published table, whose files it shares.
+   */
+  private Optional<List<List<WorkerId>>> homes(FilesToKeep kept, AttemptFileGroup group, int index) {
+    return switch (kept.layout().partitioning()) {
       case TablePartitioning.Partitioned(var _, var _, Scheme slices)
-          when topology.placement().appliesTo(slices) -> {
-        int slice = group.file(index).interval().from().map(slices::partitionOf).orElse(0);
-        yield Optional.of(topology.placement().homeOfSlice(slices, slice).members());
+          when topology.placement().appliesTo(slices)
+              && (!StorageKeys.isPrivate(kept.key()) || topology.mirrorsOf(slices.group()).isEmpty()) -> {
+        RoutingInterval rows = group.file(index).interval();
+        yield Optional.of(
+            kept.shifts().stream().map(shift -> topology.placement().homeOfRows(slices, rows, shift).members()).toList());
       }
       case TablePartitioning.Partitioned _, TablePartitioning.Unpartitioned _ -> Optional.empty();
-      case TablePartitioning.Replicated _ -> everyWorker;
+      case TablePartitioning.Replicated _ -> everyWorker.map(List::of);
     };
   }
 

@@ -58,6 +58,7 @@ public final class ReplicaSurvey {
     /** When it was last completed, or else first seen. */
     long lastTurn;
 
+    List<Integer> mirrors = List.of();
     Map<Long, BitSet> unsettled = Map.of();
     Urgency urgency = HEALTHY;
     Set<WorkerId> queues = Set.of();
@@ -140,6 +141,9 @@ public final class ReplicaSurvey {
     }
     table.topologyVersion = finder.topology().version();
     table.files = files;
+    List<Integer> mirrors = MirrorsOfTable.shiftsOf(files, finder.topology());
+    table.complete &= mirrors.equals(table.mirrors);
+    table.mirrors = mirrors;
     table.complete &=
         files.versions().equals(before.versions())
             && !(changes.placedChangedSince(seen)

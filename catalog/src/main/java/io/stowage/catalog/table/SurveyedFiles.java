@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.job.TableGoals;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
@@ -41,11 +42,11 @@ public final class SurveyedFiles {
   private final Object stateLock;
 
   /** To be made under the lock that guards the tables, and used without it. */
-  public SurveyedFiles(TableMetadataStore tables, Object stateLock) {
+  public SurveyedFiles(TableMetadataStore tables, ClusterTopology topology, Object stateLock) {
     this.tables = tables;
     this.stateLock = stateLock;
     versionSets = tables.allVersionSets();
-    contestedAttempts = tables.liveFiles().contestedAttempts();
+    contestedAttempts = tables.liveFiles().contestedAttempts(topology);
     kept = tables.liveFiles().kept().snapshot();
     changedAttempts = tables.liveFiles().kept().takeChanged();
   }

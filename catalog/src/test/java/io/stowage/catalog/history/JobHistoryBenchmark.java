@@ -138,9 +138,7 @@ final class JobHistoryBenchmark {
         0,
         0,
         0,
-        600,
-        Optional.empty(),
-        Optional.empty());
+        600, Optional.empty(), Optional.empty(), 1);
   }
 
   private long large() {

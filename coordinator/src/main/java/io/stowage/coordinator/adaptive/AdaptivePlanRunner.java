@@ -614,8 +614,6 @@ public final class AdaptivePlanRunner {
         0,
         replanner.changes(),
         dispatcher.retries(),
-        dispatcher.workers(),
-        Optional.empty(),
-        Optional.empty());
+        dispatcher.workers(), Optional.empty(), Optional.empty(), data.group().id());
   }
 }

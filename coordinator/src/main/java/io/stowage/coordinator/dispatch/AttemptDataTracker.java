@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.OptionalLong;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.SetMultimap;
@@ -72,6 +73,7 @@ public final class AttemptDataTracker implements DataLocations {
   private ClusterTopology topology;
   private List<WorkerId> up = List.of();
   private InheritedTasks inherited = InheritedTasks.none();
+  private OptionalLong mirrorAffinity = OptionalLong.empty();
 
   /** One worker's copy of a file. */
   public record FileReplica(FileId file, WorkerId worker) {}
@@ -148,6 +150,15 @@ public final class AttemptDataTracker implements DataLocations {
   @Override
   public ColocationGroup group() {
     return group;
+  }
+
+  @Override
+  public OptionalLong mirrorAffinity() {
+    return mirrorAffinity;
+  }
+
+  public void setMirrorAffinity(OptionalLong affinity) {
+    mirrorAffinity = affinity;
   }
 
   @Override

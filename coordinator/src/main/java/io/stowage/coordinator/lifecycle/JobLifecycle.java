@@ -420,6 +420,7 @@ final class JobLifecycle {
             inputs.get(),
             metrics);
     attemptContext.listFrom(pinned);
+    attemptContext.allowMirrorsFor(request.statement(), request.jobSettings().user());
     isolation.begun(begun.attempt());
     jobClient.takeOrphanedAttempt().ifPresent(attemptContext::succeed);
     try {

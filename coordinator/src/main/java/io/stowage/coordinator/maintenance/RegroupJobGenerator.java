@@ -22,15 +22,12 @@ import java.util.stream.Collectors;
  * Schedules the steps by which co-location groups widen, narrow, move and merge. For one thread.
  */
 public final class RegroupJobGenerator implements MaintenanceJobGenerator {
-  /** A group's tables are rewritten for its load only once that has lasted so long. */
-  public static final Duration LASTING_LOAD = Duration.ofMinutes(1);
-
   /** Longer than the time from one night to the next, so that a daily peak keeps its workers. */
   public static final Duration LASTING_CALM = Duration.ofHours(30);
 
   private static final int WORKERS_FOR_EACH_JOB = 32;
   private static final int MOST_JOBS_AT_ONCE = 16;
-  private static final double BUSY_TASKS_PER_CORE = 2;
+  
   private static final double OCCUPIED_TASKS_PER_CORE = 1;
 
   /** The search reads every table, so it may take one part in this many of the catalog's time. */
@@ -44,7 +41,7 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
   private final ToDoubleFunction<WorkerId> queue;
   private final Predicate<WorkerId> hasFullLink;
   private final Supplier<Duration> clock;
-  private final Map<WorkerId, Duration> busySince = new HashMap<>();
+  
   private final Map<MisplacedTable, Duration> dueSince = new HashMap<>();
   private Duration nextSearch;
 
@@ -71,15 +68,14 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
 
   @Override
   public List<MaintenanceJob> plan() {
-    List<WorkerId> busy = longBusyWorkers(clock.get());
+    
     if (clock.get().compareTo(nextSearch) < 0) {
       return List.of();
     }
     var query =
         new CatalogQuery.FindMisplacedTables(
             history.profile().crossings(CatalogQuery.MAX_PAGE),
-            history.tableUses().sample(clock.get(), CatalogQuery.MAX_PAGE),
-            busy,
+            history.tableUses().mostRead(CatalogQuery.MAX_PAGE),
             topology.get().workers().keySet().stream().filter(this::isOccupied).toList());
     Duration start = clock.get();
     List<MisplacedTable> misplaced = catalog.call(query);
@@ -106,20 +102,6 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
 
   private boolean isOccupied(WorkerId worker) {
     return queue.applyAsDouble(worker) > OCCUPIED_TASKS_PER_CORE || hasFullLink.test(worker);
-  }
-
-  private List<WorkerId> longBusyWorkers(Duration now) {
-    Set<WorkerId> busy =
-        topology.get().workers().keySet().stream()
-            .filter(worker -> queue.applyAsDouble(worker) > BUSY_TASKS_PER_CORE)
-            .collect(Collectors.toSet());
-    busySince.keySet().retainAll(busy);
-    return busy.stream()
-        .filter(
-            worker ->
-                now.minus(busySince.computeIfAbsent(worker, _ -> now)).compareTo(LASTING_LOAD) >= 0)
-        .sorted()
-        .toList();
   }
 
   private static String actionFor(MisplacedTable table) {

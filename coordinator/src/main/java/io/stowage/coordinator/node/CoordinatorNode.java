@@ -1,5 +1,6 @@
 package io.stowage.coordinator.node;
 
+import io.stowage.coordinator.maintenance.MirrorKeeper;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -258,6 +259,8 @@ public final class CoordinatorNode implements AutoCloseable {
     maintenancePlanners(config, jobs)
         .forEach(
             (name, planner) -> tasks.add(new PeriodicTask(name, () -> maintenance.step(planner))));
+    var mirrors = new MirrorKeeper(catalog, membership.view(), jobs.workload(), () -> Duration.ofNanos(System.nanoTime()));
+    tasks.add(new PeriodicTask("mirroring busy groups", mirrors::step));
     RunningServices started =
         new RunningServices(
             jobs,

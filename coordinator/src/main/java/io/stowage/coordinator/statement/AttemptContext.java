@@ -1,5 +1,8 @@
 package io.stowage.coordinator.statement;
 
+import java.util.OptionalLong;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobMetrics;
@@ -76,6 +79,7 @@ public final class AttemptContext implements AutoCloseable {
 
   private Optional<JobAttempt> orphaned = Optional.empty();
   private int firstTaskOfTurn;
+  private OptionalLong mirrorAffinity = OptionalLong.empty();
   private final List<DataFile> laterFiles = new ArrayList<>();
   private volatile List<String> outsideSources = List.of();
   private final long attempt;
@@ -127,6 +131,13 @@ public final class AttemptContext implements AutoCloseable {
     metrics.retried();
     orphaned = Optional.of(former).filter(_ -> former.turn() < MOST_TURNS_ADOPTED);
     firstTaskOfTurn = orphaned.isPresent() ? (former.turn() + 1) * TASK_IDS_PER_TURN : 0;
+  }
+
+  /** Lets a statement that changes no existing table run on a mirror of its group. */
+  public void allowMirrorsFor(SqlStatement statement, UserIdentity user) {
+    if (statement instanceof SqlStatement.CreateTableAs || statement.writes().isEmpty()) {
+      mirrorAffinity = OptionalLong.of(user.name().hashCode());
+    }
   }
 
   public void listFrom(PinnedInputs tables) {
@@ -335,6 +346,7 @@ public final class AttemptContext implements AutoCloseable {
       throws InterruptedException {
     AttemptDataTracker data =
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
+    data.setMirrorAffinity(mirrorAffinity);
     sink = plan.external().sink();
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));

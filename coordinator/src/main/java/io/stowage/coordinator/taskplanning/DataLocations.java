@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import java.util.OptionalLong;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.model.external.ExternalFile;
@@ -18,6 +19,12 @@ public interface DataLocations {
 
   /** The group that the job runs in. */
   ColocationGroup group();
+
+  /**
+   * Stands for the job's user, if the job may run on a mirror of its group. One that changes an
+   * existing table must write at home.
+   */
+  OptionalLong mirrorAffinity();
 
   /** How many slices that group has. */
   default int slices() {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.catalog.placement.GroupMirrors;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -60,6 +61,7 @@ public final class JobFootprint {
   private final Set<WorkerId> used = new LinkedHashSet<>();
   private final Map<List<Integer>, List<Copyset>> leadersByPoints = new HashMap<>();
   private final Map<Spread, List<WorkerId>> receivers = new HashMap<>();
+  private final Map<Long, Integer> mirrors = new HashMap<>();
   private final Multiset<String> machines = HashMultiset.create();
   private ClusterPlacement placement = ClusterPlacement.NONE;
   private double jobWork = 1;
@@ -103,6 +105,29 @@ public final class JobFootprint {
     return data.takesTasks(worker) && !load.isLagging(worker);
   }
 
+  /** The shift of the {@linkplain GroupMirrors mirror} of a group on which the job runs and writes. */
+  int mirrorOf(ColocationGroup group) {
+    if (data.mirrorAffinity().isEmpty() || data.topology().mirrorsOf(group).isEmpty()) {
+      return mirrors.computeIfAbsent(group.id(), _ -> GroupMirrors.HOME);
+    }
+    return mirrors.computeIfAbsent(
+        group.id(),
+        id ->
+            new MirrorChooser(data, worker -> paceOf(worker).slowness(), random)
+                .choose(
+                    group,
+                    data.manifests().stream()
+                        .flatMap(JobFootprint::parts)
+                        .filter(part -> part.table().layout().slices().filter(slices -> slices.group().id() == id && data.topology().placement().appliesTo(slices)).isPresent())
+                        .toList(),
+                    data.mirrorAffinity().getAsLong()));
+  }
+
+  /** The copysets of a group, on the job's mirror. */
+  List<Copyset> homesOf(ColocationGroup group) {
+    return data.topology().placement().homesOf(group.shiftedBy(mirrorOf(group)));
+  }
+
   /** The copysets of a group, each starting with the member that should run its tasks. */
   List<Copyset> leadersOf(ColocationGroup group) {
     if (!placement.equals(data.topology().placement())) {
@@ -127,11 +152,13 @@ public final class JobFootprint {
             .reduce(1, Math::max);
     int stride = width < homes.size() && homes.size() % width == 0 ? homes.size() / width : 1;
     int count = homes.size() / stride;
+    // A busy group's files are in every holder's cache, and its queues change faster than they are heard.
+    int turn = brief == 0 || data.topology().mirrorsOf(group).isEmpty() ? 0 : random.nextInt(Copyset.COPIES);
     List<WorkerId> leaders =
         among(
             IntStream.range(0, count)
                 .mapToObj(
-                    i -> new HolderBalancer.Share(homes.get(i * stride).members(), jobWork / count))
+                    i -> new HolderBalancer.Share(inTurn(homes.get(i * stride), turn), jobWork / count))
                 .toList());
     return IntStream.range(0, homes.size())
         .mapToObj(
@@ -140,6 +167,10 @@ public final class JobFootprint {
                     ? homes.get(i).ledBy(leaders.get(i / stride))
                     : homes.get(i))
         .toList();
+  }
+
+  private static List<WorkerId> inTurn(Copyset home, int turn) {
+    return home.ledBy(home.members().get(turn % home.members().size())).members();
   }
 
   /** The worker for each of some tasks that can only run where their data is. */
@@ -257,7 +288,7 @@ public final class JobFootprint {
         .values()
         .forEach(homes -> homes.forEach(home -> costs.putIfAbsent(home.first(), MOST_LUCK)));
     if (!data.group().spansCluster() && !data.topology().placement().homes().isEmpty()) {
-      data.topology().placement().homesOf(data.group()).stream()
+      homesOf(data.group()).stream()
           .flatMap(home -> home.members().stream())
           .forEach(worker -> costs.putIfAbsent(worker, COST_OF_GROUP_MEMBER));
     }
@@ -319,7 +350,7 @@ public final class JobFootprint {
    * worker and have to join them with files on another.
    */
   private List<Copyset> holdersOfInputs(ColocationGroup group) {
-    List<Copyset> homes = new ArrayList<>(placement.homesOf(group));
+    List<Copyset> homes = new ArrayList<>(homesOf(group));
     for (TableManifest part : data.manifests().stream().flatMap(JobFootprint::parts).toList()) {
       Optional<Scheme> slices = slicesIn(group, part);
       if (slices.isEmpty() || homes.isEmpty()) {

@@ -102,7 +102,7 @@ public final class TaskPlacement {
         List<WorkerId> home =
             placement.appliesTo(spread.slices())
                 ? placement
-                    .homeOfSlice(spread.slices(), partitionOf(spread.slices(), own))
+                    .homeOfRows(spread.slices(), own, footprint.mirrorOf(spread.slices().group()))
                     .members()
                 : near(writer);
         yield List.of(replicaChooser.destination(own, 0, 1, home));
@@ -134,7 +134,7 @@ public final class TaskPlacement {
   private List<WorkerId> near(WorkerId writer) {
     return Stream.of(group)
         .filter(narrow -> !narrow.spansCluster())
-        .flatMap(narrow -> placement.homesOf(narrow).stream())
+        .flatMap(narrow -> footprint.homesOf(narrow).stream())
         .filter(home -> home.members().contains(writer))
         .findFirst()
         .or(() -> Optional.ofNullable(homesOfWorkers.get().get(writer)))

@@ -38,6 +38,7 @@ public final class WorkloadProfileUpdater {
   private final Catalog catalog;
   private final WorkloadLayoutProfile profile = new WorkloadLayoutProfile();
   private final TableUseTracker tableUses = new TableUseTracker();
+  private final GroupLoadTracker groupLoads = new GroupLoadTracker();
 
   /**
    * Is held during calls to the catalog, so it is not a monitor, which the simulation cannot wait
@@ -62,6 +63,10 @@ public final class WorkloadProfileUpdater {
   public TableUseTracker tableUses() {
     return tableUses;
   }
+
+  public GroupLoadTracker groupLoads() {
+ return groupLoads;
+}
 
   /** Adds the jobs that have ended since the last call, and returns the profile. */
   public WorkloadLayoutProfile catchUp() {
@@ -121,7 +126,8 @@ public final class WorkloadProfileUpdater {
     }
     if (!job.submission().principal().equals(UserIdentity.SYSTEM)) {
       job.attempt()
-          .ifPresent(attempt -> tableUses.add(attempt, job.metrics().counters().cpuMicros()));
+          .ifPresent(attempt -> tableUses.add(attempt, job.metrics().group()));
+      groupLoads.add(job.metrics());
     }
     long shuffled = job.metrics().counters().shuffledBytes();
     Optional<SqlStatement> statement = layoutStatement(job);

@@ -64,7 +64,7 @@ class ColocationGroupsTest extends InMemoryClusterTestBase {
     InMemoryTestCluster.eventually(
         () -> {
           var _ = runner.step(generator);
-          now = now.plus(RegroupJobGenerator.LASTING_LOAD);
+          now = now.plusMinutes(1);
           return generator.plan().isEmpty();
         });
     cluster.repair();

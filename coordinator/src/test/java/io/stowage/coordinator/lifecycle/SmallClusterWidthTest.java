@@ -60,7 +60,7 @@ class SmallClusterWidthTest {
                   .first()
                   .call(
                       new CatalogQuery.FindMisplacedTables(
-                          List.of(), List.of(), List.of(), List.of())))
+                          List.of(), List.of(), List.of())))
           .isEmpty();
     }
   }

@@ -22,18 +22,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A group's width follows its bytes and its load, and tables are written again only if it pays. */
+/** A group's width follows its bytes, and tables are written again only if it pays. */
 class WidthsFollowUseTest extends InMemoryClusterTestBase {
   private static final String BY_KEY = "PARTITIONED BY HASH (k) SORTED BY (k)";
   private static final String JOIN =
       "SET broadcast = off; SELECT count(*), sum(a.v + b.v) FROM a JOIN b USING (k)";
   private static final Duration TICK = Duration.ofMinutes(20);
 
-  /** How many times its tasks' processor time a job takes of a worker. */
-  private static final int OVERHEAD = 4;
-
   private Duration now = Duration.ZERO;
-  private Set<WorkerId> busy = Set.of();
+  
   private boolean linksAreFull;
   private WorkloadProfileUpdater history;
   private RegroupJobGenerator generator;
@@ -53,7 +50,7 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
             first,
             first.view::topology,
             history,
-            worker -> busy.contains(worker) ? 9 : 0,
+            _ -> 0,
             _ -> linksAreFull,
             () -> now);
     runner = new MaintenanceRunner(first, first.view, first.jobs, () -> now);
@@ -93,12 +90,6 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
             .run("SELECT count(*) FROM system.jobs WHERE user_name = 'system'"));
   }
 
-  private Set<WorkerId> workersOf(String name) {
-    return cluster.catalog().topology().placement().homesOf(slices(name).group()).stream()
-        .flatMap(home -> home.members().stream())
-        .collect(Collectors.toSet());
-  }
-
   private void tick() {
     now = now.plus(TICK);
     var _ = history.catchUp();
@@ -107,12 +98,9 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
     }
   }
 
-  /** Lets time pass, in which made-up jobs on a and b take so many cores. */
-  private void runFor(Duration time, double cores) {
+  /** Lets time pass, in which made-up jobs read a and b. */
+  private void runFor(Duration time) {
     for (long tick = 0; tick < time.dividedBy(TICK); tick++) {
-      Set<WorkerId> used = workersOf("a");
-      busy = OVERHEAD * cores > used.size() ? used : Set.of();
-      int jobs = cores > 0 ? 40 : 0;
       var attempt =
           new JobAttempt(
               1 + Math.max(table("a").layoutVersion(), table("b").layoutVersion()),
@@ -122,8 +110,8 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
               Optional.empty(),
               List.of(new JobAttempt.PinnedInput("a", 0, 0), new JobAttempt.PinnedInput("b", 0, 0)),
               JobPurpose.ORDINARY);
-      for (int job = 0; job < jobs; job++) {
-        history.tableUses().add(attempt, Math.round(cores * TICK.toMillis() * 1000 / jobs));
+      for (int job = 0; job < 40; job++) {
+        history.tableUses().add(attempt, slices("a").group().id());
       }
       tick();
     }
@@ -139,24 +127,18 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
     assertThat(Long.parseLong(client.lastJob("shuffled_bytes"))).isLessThan(2000);
   }
 
-  @ParameterizedTest
-  @CsvSource({"0.5, 4", "2.9, 4", "3.1, 8", "7, 16", "100, 16"})
-  void aLoadThatComesEachNightRegroupsOnlyInTheFirst(double cores, int width) {
+  @Test
+  void aGroupThatIsWiderThanItsBytesNarrowsOnlyAfterMoreThanADay() {
     load("a", 21000);
     load("b", 20000);
-    runFor(Duration.ofHours(4), cores);
-    assertThat(slices("a").partitions()).isEqualTo(width);
-    joinUntilInPlace(20);
-    int inFirstNight = regroupings();
+    cluster.first().runAsSystem("ALTER TABLE a REGROUP SLICES 16");
+    cluster.first().runAsSystem("ALTER TABLE b REGROUP WITH a");
+    cluster.repair();
 
-    for (int night = 0; night < 3; night++) {
-      runFor(Duration.ofHours(20), 0);
-      runFor(Duration.ofHours(4), cores);
-    }
-    runFor(Duration.ofDays(2), cores);
-    assertThat(regroupings()).isEqualTo(inFirstNight);
+    runFor(Duration.ofDays(1));
+    assertThat(slices("a").partitions()).isEqualTo(16);
 
-    runFor(Duration.ofDays(2), 0.1);
+    runFor(Duration.ofDays(1));
     assertThat(slices("a").partitions()).isEqualTo(4);
     joinUntilInPlace(1);
     load("c", 10);
@@ -164,27 +146,11 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
   }
 
   @Test
-  void aGroupIsNotWidenedForOtherGroupsLoadOrWithoutIdleMachines() {
-    load("a", 21000);
-    load("b", 20000);
-    for (int i = 0; i < 10; i++) {
-      busy = workersOf("a");
-      client.run(JOIN);
-      tick();
-    }
-    assertThat(regroupings()).isZero();
-
-    busy = Set.copyOf(cluster.engine().workers());
-    IntStream.range(0, 3).forEach(_ -> tick());
-    assertThat(regroupings()).isZero();
-  }
-
-  @Test
   void aDeclaredWidthIsKept() {
     load("a", 21000);
     load("b", 20000);
     client.run("ALTER TABLE a REGROUP SLICES 16; ALTER TABLE b REGROUP SLICES 64");
-    runFor(Duration.ofDays(2), 0.1);
+    runFor(Duration.ofDays(2));
     assertThat(regroupings()).isZero();
   }
 

@@ -69,6 +69,11 @@ public record ColocationGroup(long id, List<Integer> points, int ownSlices, bool
     return (long) points.get(slice) << Integer.SIZE;
   }
 
+  /** The same slices, all so much further along the ring. */
+  public ColocationGroup shiftedBy(int shift) {
+    return shift == 0 ? this : new ColocationGroup(id, points.stream().map(point -> point + shift).toList(), ownSlices, declared);
+  }
+
   /** Whether equal slices of both groups are on the same workers. */
   public boolean liesWith(ColocationGroup other) {
     return points.equals(other.points);

@@ -17,7 +17,13 @@ final class Int64Arithmetic {
     LongVector coded = CodeArithmetic.add(x, y);
     return coded != null
         ? Optional.of(coded)
-        : wide(x, y, ValueBounds.of(x).plus(ValueBounds.of(y)), Int64Arithmetic::add);
+        : commutative(x, y, ValueBounds.of(x).plus(ValueBounds.of(y)), Int64Arithmetic::add, Int64Arithmetic::addConstant);
+  }
+
+  private static void addConstant(long[] a, long b, long[] results, int size) {
+    for (int i = 0; i < size; i++) {
+      results[i] = a[i] + b;
+    }
   }
 
   private static boolean add(long[] a, long[] b, long[] results, int size) {
@@ -51,7 +57,13 @@ final class Int64Arithmetic {
     LongVector coded = CodeArithmetic.multiply(x, y);
     return coded != null
         ? Optional.of(coded)
-        : wide(x, y, ValueBounds.of(x).times(ValueBounds.of(y)), Int64Arithmetic::multiply);
+        : commutative(x, y, ValueBounds.of(x).times(ValueBounds.of(y)), Int64Arithmetic::multiply, Int64Arithmetic::multiplyByConstant);
+  }
+
+  private static void multiplyByConstant(long[] a, long b, long[] results, int size) {
+    for (int i = 0; i < size; i++) {
+      results[i] = a[i] * b;
+    }
   }
 
   private static boolean multiply(long[] a, long[] b, long[] results, int size) {
@@ -104,7 +116,19 @@ final class Int64Arithmetic {
     LongVector coded = y.isConstant() && x.min() >= 0 ? CodeArithmetic.modulo(x, y.min()) : null;
     ValueBounds bounds =
         y.min() > 0 ? new ValueBounds(x.min() < 0 ? 1 - y.max() : 0, y.max() - 1) : null;
+    if (coded == null && y.isConstant() && y.min() > 2 && within(x, 0, Long.MAX_VALUE)) {
+      return withConstant(x, y.min(), new ValueBounds(0, y.min() - 1), Int64Arithmetic::remainderByConstant);
+    }
     return coded != null ? coded : wide(x, y, bounds, Int64Arithmetic::remainder).orElseThrow();
+  }
+
+  /** As {@link #floorQuotients}, for values that are not negative. */
+  private static void remainderByConstant(long[] a, long divisor, long[] results, int size) {
+    long reciprocal = Long.divideUnsigned(-1, divisor);
+    for (int i = 0; i < size; i++) {
+      long rest = a[i] - Math.multiplyHigh(a[i], reciprocal) * divisor - divisor;
+      results[i] = rest + (divisor & (rest >> 63));
+    }
   }
 
   private static boolean remainder(long[] a, long[] b, long[] results, int size) {
@@ -144,6 +168,25 @@ final class Int64Arithmetic {
   /** A loop that writes results, and returns whether all of them fit. */
   private interface CheckedLoop {
     boolean run(long[] a, long[] b, long[] results, int size);
+  }
+
+  /** A loop whose second operand is the same in all rows, and whose results are known to fit. */
+  private interface ConstantLoop {
+    void run(long[] a, long b, long[] results, int size);
+  }
+
+  /** Where the bounds rule an overflow out, a constant is neither checked nor spread over an array. */
+  private static Optional<Vector> commutative(LongVector x, LongVector y, @Nullable ValueBounds bounds, CheckedLoop loop, ConstantLoop constantLoop) {
+    if (bounds == null || !(x.isConstant() || y.isConstant())) {
+      return wide(x, y, bounds, loop);
+    }
+    return Optional.of(y.isConstant() ? withConstant(x, y.min(), bounds, constantLoop) : withConstant(y, x.min(), bounds, constantLoop));
+  }
+
+  private static Vector withConstant(LongVector x, long constant, ValueBounds bounds, ConstantLoop loop) {
+    long[] results = x.arena().longs(x.size());
+    loop.run(x.values(), constant, results, x.size());
+    return bounds.vector(results, x.size(), x.arena());
   }
 
   private static Optional<Vector> wide(

@@ -54,6 +54,24 @@ class CodeArithmeticTest {
         row -> row < ROWS ? at(a, row) : at(b, row - ROWS));
   }
 
+  @Property(tries = 20_000)
+  void wideValuesAndAConstantGiveExactResultsOrNone(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    LongVector coded = coded(random);
+    LongVector a = LongVector.bounded(coded.values(), coded.min(), coded.max(), null, ROWS, VectorArena.HEAP);
+    LongVector b = LongVector.constant(Math.max(1, magnitude(random, 63)) * (random.nextInt(4) == 0 ? -1 : 1), ROWS);
+    check((LongVector) Int64Arithmetic.add(b, a).orElse(null), row -> at(a, row).add(at(b, row)));
+    check((LongVector) Int64Arithmetic.multiply(a, b).orElse(null), row -> at(a, row).multiply(at(b, row)));
+    check((LongVector) Int64Arithmetic.remainder(a, b), row -> at(a, row).remainder(at(b, row)));
+  }
+
+  @Example
+  void everyPowerOfTwoIsAsStrictMathHasIt() {
+    for (int exponent = -1074; exponent < 1024; exponent++) {
+      assertThat(CheckedDoubleMath.power(2, exponent)).isEqualTo(StrictMath.pow(2, exponent));
+    }
+  }
+
   private static void check(@Nullable LongVector result, IntFunction<BigDecimal> expected) {
     for (int row = 0; result != null && row < result.size(); row++) {
       assertThat(result.get(row))

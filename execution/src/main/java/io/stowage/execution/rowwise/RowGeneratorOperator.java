@@ -1,5 +1,6 @@
 package io.stowage.execution.rowwise;
 
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
@@ -73,6 +74,7 @@ public final class RowGeneratorOperator implements BatchOperator {
     for (int i = 0; i < count; i++) {
       values[i] = start + i * step;
     }
-    return Batch.of(count, LongVector.of(values));
+    long last = values[count - 1];
+    return Batch.of(count, LongVector.bounded(values, Math.min(start, last), Math.max(start, last), null, count, VectorArena.HEAP));
   }
 }

@@ -72,6 +72,8 @@ The first try at the sort killed the catalog, which decoded the whole replaced v
 A file that holds several small days was not built: pruning, REPLACE SUBPARTITION and the conflicts of writers all rely on a file's one value. Instead a table with small days does not follow a much wider group.
 
 ## Load
+[Mirrors](mirrors.md) have since replaced this rule.
+
 A group widened whenever its workers were busy, even with other groups' jobs. Now its own tasks must take a tenth of their cores. On 500 machines tasks had a fifth of a full machine, which two workers shared.
 It narrows only to a width at which they would take under a twentieth, so no load satisfies both. That must last 30 hours, since a night comes every 24. A load that comes once a week still widens and narrows its group each week.
 

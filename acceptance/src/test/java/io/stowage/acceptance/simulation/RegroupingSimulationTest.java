@@ -19,7 +19,7 @@ class RegroupingSimulationTest {
     assertThat(reached).contains("group resized", "group moved", "groups merged");
   }
 
-@Test
+  @Test
   void nothingIsWrongOrLostWhileAGroupGainsAndLosesMirrors() {
     Set<String> reached = new HashSet<>();
     for (long seed = 0; seed < Long.getLong("seeds", 4); seed++) {

@@ -45,6 +45,7 @@ import picocli.CommandLine.Spec;
 public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
   private static final Duration BETWEEN_SAMPLES = Duration.ofSeconds(5);
   private static final Duration IDLE_SESSION = Duration.ofSeconds(30);
+
   /** All of the target's. A small set takes minutes beside the large one, and few cores. */
   private static final int SETS_LOADED_AT_ONCE = 34;
 

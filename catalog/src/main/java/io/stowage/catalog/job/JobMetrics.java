@@ -26,7 +26,8 @@ public record JobMetrics(
     int retries,
     int workers,
     Optional<String> fallback,
-    Optional<LayoutUsage> layoutUsage, long group) {
+    Optional<LayoutUsage> layoutUsage,
+    long group) {
   public static final JobMetrics NONE = ofOutput(0);
 
   /** For a job of which only the number of rows is still known. */
@@ -61,6 +62,8 @@ public record JobMetrics(
         0,
         retries,
         workers,
-        Optional.empty(), Optional.empty(), 0);
+        Optional.empty(),
+        Optional.empty(),
+        0);
   }
 }

@@ -19,7 +19,7 @@ public record TableUse(String table, List<Long> latestReads) {
     latestReads = List.copyOf(latestReads);
   }
 
-/** How many of them have read the table as it lies now. */
+  /** How many of them have read the table as it lies now. */
   public long readsOf(Table present) {
     return latestReads.stream().filter(attempt -> attempt > present.layoutVersion()).count();
   }

@@ -1,6 +1,5 @@
 package io.stowage.catalog.placement;
 
-import io.stowage.model.layout.RoutingInterval;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -9,6 +8,7 @@ import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.WorkerId;
@@ -142,7 +142,8 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     ColocationGroup group = tableSlices.group();
     return shift == GroupMirrors.HOME || group.spansCluster()
         ? homeOfSlice(tableSlices, slice)
-        : homeOfHash(group.point(indexOfSlice(tableSlices, slice)) + ((long) shift << Integer.SIZE));
+        : homeOfHash(
+            group.point(indexOfSlice(tableSlices, slice)) + ((long) shift << Integer.SIZE));
   }
 
   /** The position of {@link #homeOfSlice} among the {@linkplain #homesOf homes of its group}. */

@@ -41,7 +41,12 @@ public record ClusterTopology(
     List<GroupMirrors> mirrors) {
 
   /** Of a cluster in which no group has mirrors. */
-  public ClusterTopology(long version, SortedMap<WorkerId, RegisteredWorker> workers, List<RegisteredCoordinator> coordinators, ClusterPlacement placement, int clusterVersion) {
+  public ClusterTopology(
+      long version,
+      SortedMap<WorkerId, RegisteredWorker> workers,
+      List<RegisteredCoordinator> coordinators,
+      ClusterPlacement placement,
+      int clusterVersion) {
     this(version, workers, coordinators, placement, clusterVersion, List.of());
   }
 

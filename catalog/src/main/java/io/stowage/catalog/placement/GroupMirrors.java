@@ -1,8 +1,9 @@
 package io.stowage.catalog.placement;
 
+import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.stream.Stream;
-import io.stowage.model.table.Table;
+
 /**
  * The further workers of a busy co-location group. A <em>mirror</em> has a copyset of its own for
  * each of the group's slices. The tables that many jobs read are on the group's home and on all its

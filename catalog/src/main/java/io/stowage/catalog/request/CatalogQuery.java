@@ -277,10 +277,7 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
    * @param occupied the workers whose cores or links have nothing to spare just now
    */
   record FindMisplacedTables(
-      List<LayoutUsage.GroupCrossing> crossings,
-      List<TableUse> uses,
-      
-      List<WorkerId> occupied)
+      List<LayoutUsage.GroupCrossing> crossings, List<TableUse> uses, List<WorkerId> occupied)
       implements CatalogQuery<List<MisplacedTable>> {}
 
   /**

@@ -1,9 +1,9 @@
 package io.stowage.catalog.request;
 
-import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.placement.PlacementChange;
 import io.stowage.model.external.Location;
 import io.stowage.model.table.Field;
@@ -96,7 +96,9 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
   record StorePlacement(long topologyVersion, PlacementChange change)
       implements MembershipCatalogCommand<Long> {}
 
-  /** Replaces the mirrors of all groups. Repair does the rest. Replies with the topology's version. */
+  /**
+   * Replaces the mirrors of all groups. Repair does the rest. Replies with the topology's version.
+   */
   record SetMirrors(List<GroupMirrors> mirrors) implements MembershipCatalogCommand<Long> {}
 
   /**

@@ -193,7 +193,9 @@ public final class CatalogImage {
             List.of(),
             nodes.lastUnrecordedPublisher(),
             nodes.hasUnboundViews(),
-            nodes.placementDue(), List.of(), nodes.mirrors());
+            nodes.placementDue(),
+            List.of(),
+            nodes.mirrors());
     // Forget the revocations: a revoked replica may since have become one of the last.
     var copies =
         new ReplicaTracker.Image(

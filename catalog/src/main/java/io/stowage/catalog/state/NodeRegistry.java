@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -11,6 +10,7 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.placement.CopysetScatterPolicy;
 import io.stowage.catalog.placement.FormerPlacement;
+import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.placement.PlacementChange;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
@@ -59,7 +59,8 @@ final class NodeRegistry {
       long lastUnrecordedPublisher,
       boolean hasUnboundViews,
       boolean placementDue,
-      List<WorkerId> givenUp, List<GroupMirrors> mirrors) {
+      List<WorkerId> givenUp,
+      List<GroupMirrors> mirrors) {
     static final Image EMPTY =
         new Image(
             1,
@@ -69,7 +70,10 @@ final class NodeRegistry {
             UNFOUNDED,
             List.of(),
             0,
-            false, false, List.of(), List.of());
+            false,
+            false,
+            List.of(),
+            List.of());
   }
 
   private final CatalogSequence sequence;
@@ -127,7 +131,8 @@ final class NodeRegistry {
         lastUnrecordedPublisher,
         hasUnboundViews,
         placementDue,
-        List.copyOf(givenUp), mirrors);
+        List.copyOf(givenUp),
+        mirrors);
   }
 
   long version() {
@@ -182,7 +187,9 @@ final class NodeRegistry {
               version,
               inOrder(),
               List.copyOf(coordinators.values()),
-              placement.orElseGet(() -> CopysetScatterPolicy.of(upWorkers()).first()), clusterVersion, mirrors);
+              placement.orElseGet(() -> CopysetScatterPolicy.of(upWorkers()).first()),
+              clusterVersion,
+              mirrors);
     }
     return topology;
   }

@@ -1,7 +1,6 @@
 package io.stowage.catalog.table;
 
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.placement.GroupCopysetChooser;
 import io.stowage.catalog.reply.MisplacedTable;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.GroupWidthPolicy;
@@ -32,7 +31,6 @@ final class GroupSettler {
   /** A table of this size is written again in a second, so it need only be in regular use. */
   private static final long CHEAP_BYTES = 32 << 20;
 
-  
   private final GroupWidthPolicy widths;
   private final RegroupingEvidence evidence;
   private final List<GroupedTable> members;
@@ -54,7 +52,7 @@ final class GroupSettler {
       ClusterTopology topology,
       RegroupingEvidence evidence,
       Map<String, Long> moved) {
-    
+
     this.widths = topology.groupWidths();
     this.evidence = evidence;
     this.members = members;
@@ -151,10 +149,9 @@ final class GroupSettler {
     }
     if (member.width() > partner.width()) {
       return evidence.readsPayFor(member);
-}
+    }
     // Where both lie on all workers, a join moves nothing, but has only the narrower's tasks.
-    boolean lacksCores =
-        member.group().liesWith(partner.group());
+    boolean lacksCores = member.group().liesWith(partner.group());
     return evidence.bytesPayFor(moved.getOrDefault(member.name(), 0L), List.of(member))
         || (lacksCores && evidence.readsPayFor(member));
   }
@@ -198,7 +195,10 @@ final class GroupSettler {
   private Optional<MisplacedTable> narrowIfShrunk(GroupedTable first) {
     double bytes = members.getFirst().bytes();
     int width = widths.widthFor(bytes);
-    boolean narrows = !first.group().declared() && widths.hasSlicesToSpare(first.width(), bytes) && evidence.wasOftenRead(first);
+    boolean narrows =
+        !first.group().declared()
+            && widths.hasSlicesToSpare(first.width(), bytes)
+            && evidence.wasOftenRead(first);
     return Optional.of(MisplacedTable.narrowing(first.name(), width)).filter(_ -> narrows);
   }
 }

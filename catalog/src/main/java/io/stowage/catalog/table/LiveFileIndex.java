@@ -1,10 +1,10 @@
 package io.stowage.catalog.table;
 
-import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.model.layout.Scheme;
 import com.google.common.collect.Iterators;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -187,8 +187,8 @@ final class LiveFileIndex {
   }
 
   /**
-   * Files without a declared place follow the first of their run that the table has. Each table of a
-   * group with mirrors has its own choice among those.
+   * Files without a declared place follow the first of their run that the table has. Each table of
+   * a group with mirrors has its own choice among those.
    */
   private static Object placeOf(TableVersion version, long attempt, ClusterTopology topology) {
     TablePartitioning partitioning = version.table().layout().partitioning();

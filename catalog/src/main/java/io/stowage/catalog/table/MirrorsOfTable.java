@@ -2,11 +2,12 @@ package io.stowage.catalog.table;
 
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
-import io.stowage.model.table.DataFile;
 import io.stowage.catalog.placement.GroupMirrors;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.DataFile;
 import java.util.List;
 import java.util.Optional;
-import io.stowage.model.layout.Scheme;
+
 /** Says on which of its group's {@link GroupMirrors} a table belongs. */
 final class MirrorsOfTable {
   private static final List<Integer> ONLY_HOME = List.of(GroupMirrors.HOME);
@@ -23,12 +24,16 @@ final class MirrorsOfTable {
       return ONLY_HOME;
     }
     TableVersion version = versionSet.current().get();
-    Optional<Scheme> slices = version.table().layout().slices().filter(topology.placement()::appliesTo);
-    GroupMirrors mirrors = slices.map(Scheme::group).map(topology::mirrorsOf).orElse(GroupMirrors.NONE);
+    Optional<Scheme> slices =
+        version.table().layout().slices().filter(topology.placement()::appliesTo);
+    GroupMirrors mirrors =
+        slices.map(Scheme::group).map(topology::mirrorsOf).orElse(GroupMirrors.NONE);
     if (mirrors.copies(version.table())) {
       return mirrors.withHome();
     }
-    if (mirrors.isEmpty() || version.files().positions().size() != 1 || !version.table().secondLayouts().isEmpty()) {
+    if (mirrors.isEmpty()
+        || version.files().positions().size() != 1
+        || !version.table().secondLayouts().isEmpty()) {
       return ONLY_HOME;
     }
     List<DataFile> files = versionSet.dataFiles(version).limit(SAMPLED_FILES).toList();
@@ -38,7 +43,8 @@ final class MirrorsOfTable {
     for (int shift : mirrors.withHome()) {
       long held = 0;
       for (DataFile file : files) {
-        Copyset copyset = topology.placement().homeOfRows(slices.orElseThrow(), file.interval(), shift);
+        Copyset copyset =
+            topology.placement().homeOfRows(slices.orElseThrow(), file.interval(), shift);
         held += copyset.members().stream().filter(file.holders()::contains).count();
       }
       if (held > most) {

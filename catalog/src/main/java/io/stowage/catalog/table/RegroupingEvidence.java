@@ -29,14 +29,14 @@ final class RegroupingEvidence {
   private static final int PRICE_AT_PEAK = TableUse.REMEMBERED_READS / READS_FOR_A_REWRITE;
 
   private final ClusterTopology topology;
-  
+
   private final Set<WorkerId> occupied;
   private final Map<String, TableUse> uses = new HashMap<>();
   private final Map<ColocationGroup, Set<WorkerId>> workers = new HashMap<>();
 
   RegroupingEvidence(ClusterTopology topology, CatalogQuery.FindMisplacedTables query) {
     this.topology = topology;
-    
+
     occupied = Set.copyOf(query.occupied());
     query.uses().forEach(use -> uses.put(use.table(), use));
   }

@@ -1,12 +1,12 @@
 package io.stowage.catalog.table;
 
-import io.stowage.model.layout.RoutingInterval;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
@@ -87,7 +87,9 @@ final class ReplicaRepairFinder {
       String table,
       StoredFileSet files,
       Layout layout,
-      boolean derived, boolean current, List<Integer> shifts) {}
+      boolean derived,
+      boolean current,
+      List<Integer> shifts) {}
 
   private final ClusterTopology topology;
   private final Set<WorkerId> placed;
@@ -132,7 +134,9 @@ final class ReplicaRepairFinder {
     List<TableVersion> newer = new ArrayList<>();
     boolean hasVectors = hasVectors(versionSet);
     List<Integer> shifts = MirrorsOfTable.shiftsOf(versionSet, topology);
-    for (TableVersion version : versionSet.versions()) { for (FilesToKeep kept : filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent(), shifts)) {
+    for (TableVersion version : versionSet.versions()) {
+      for (FilesToKeep kept :
+          filesToKeep(key, version, newer.isEmpty() && versionSet.current().isPresent(), shifts)) {
         Map<List<?>, List<WorkerId>> holdersOfRuns = holdersOfRuns(versionSet, kept, chosen);
         kept.files()
             .among(chosen)
@@ -177,14 +181,23 @@ final class ReplicaRepairFinder {
     return versionSet.versions().stream().anyMatch(version -> !version.deletionVectors().isEmpty());
   }
 
-  private static List<FilesToKeep> filesToKeep(String key, TableVersion version, boolean current, List<Integer> shifts) {
+  private static List<FilesToKeep> filesToKeep(
+      String key, TableVersion version, boolean current, List<Integer> shifts) {
     Table table = version.table();
     List<FilesToKeep> all = new ArrayList<>();
-    all.add(new FilesToKeep(key, table.name(), version.files(), table.layout(), false, current, shifts));
+    all.add(
+        new FilesToKeep(
+            key, table.name(), version.files(), table.layout(), false, current, shifts));
     for (SecondLayout layout : table.secondLayouts()) {
       all.add(
           new FilesToKeep(
-              key, table.name(), version.filesOf(layout).files(), layout.layout(), true, current, shifts));
+              key,
+              table.name(),
+              version.filesOf(layout).files(),
+              layout.layout(),
+              true,
+              current,
+              shifts));
     }
     return all;
   }
@@ -310,17 +323,25 @@ final class ReplicaRepairFinder {
         List.of(holders, sources, declared, kept.derived(), stays),
         _ -> {
           List<List<WorkerId>> copysets = declared.orElseGet(() -> List.of(homeAround(holders)));
-Stream<WorkerId> staying =
+          Stream<WorkerId> staying =
               data.sources().stream().filter(source -> stays && placed.contains(source));
           List<WorkerId> home =
               Stream.concat(
-                      copysets.stream().flatMap(copyset -> (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream()), staying)
+                      copysets.stream()
+                          .flatMap(
+                              copyset ->
+                                  (kept.derived() ? firstTwoThatServe(copyset) : copyset).stream()),
+                      staying)
                   .distinct()
                   .toList();
           return new UsualGoal(
               home,
               ReplicaGoal.of(topology, sources, home, _ -> false),
-              copysets.stream().allMatch(copyset -> copyset.size() >= Copyset.COPIES && copyset.stream().allMatch(topology::serves)));
+              copysets.stream()
+                  .allMatch(
+                      copyset ->
+                          copyset.size() >= Copyset.COPIES
+                              && copyset.stream().allMatch(topology::serves)));
         });
   }
 
@@ -333,14 +354,18 @@ Stream<WorkerId> staying =
    * Returns the copysets that should hold the file, or empty if it may be anywhere. A transaction
    * leaves the choice among mirrors to the published table, whose files it shares.
    */
-  private Optional<List<List<WorkerId>>> homes(FilesToKeep kept, AttemptFileGroup group, int index) {
+  private Optional<List<List<WorkerId>>> homes(
+      FilesToKeep kept, AttemptFileGroup group, int index) {
     return switch (kept.layout().partitioning()) {
       case TablePartitioning.Partitioned(var _, var _, Scheme slices)
           when topology.placement().appliesTo(slices)
-              && (!StorageKeys.isPrivate(kept.key()) || topology.mirrorsOf(slices.group()).isEmpty()) -> {
+              && (!StorageKeys.isPrivate(kept.key())
+                  || topology.mirrorsOf(slices.group()).isEmpty()) -> {
         RoutingInterval rows = group.file(index).interval();
         yield Optional.of(
-            kept.shifts().stream().map(shift -> topology.placement().homeOfRows(slices, rows, shift).members()).toList());
+            kept.shifts().stream()
+                .map(shift -> topology.placement().homeOfRows(slices, rows, shift).members())
+                .toList());
       }
       case TablePartitioning.Partitioned _, TablePartitioning.Unpartitioned _ -> Optional.empty();
       case TablePartitioning.Replicated _ -> everyWorker.map(List::of);

@@ -1,7 +1,7 @@
 package io.stowage.catalog.table;
 
-import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.job.TableGoals;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.FileId;

@@ -138,7 +138,10 @@ final class JobHistoryBenchmark {
         0,
         0,
         0,
-        600, Optional.empty(), Optional.empty(), 1);
+        600,
+        Optional.empty(),
+        Optional.empty(),
+        1);
   }
 
   private long large() {

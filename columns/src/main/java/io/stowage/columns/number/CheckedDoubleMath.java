@@ -20,7 +20,9 @@ public final class CheckedDoubleMath {
     if (base < 0 && Math.floor(exponent) < exponent) {
       throw badPower("a negative number raised to a non-integer power yields a complex result");
     }
-    if (base == 2 && exponent == Math.rint(exponent) && Math.abs(exponent) <= -Double.MIN_EXPONENT) {
+    if (base == 2
+        && exponent == Math.rint(exponent)
+        && Math.abs(exponent) <= -Double.MIN_EXPONENT) {
       return Math.scalb(1.0, (int) exponent);
     }
     double result = StrictMath.pow(base, exponent);

@@ -17,7 +17,12 @@ final class Int64Arithmetic {
     LongVector coded = CodeArithmetic.add(x, y);
     return coded != null
         ? Optional.of(coded)
-        : commutative(x, y, ValueBounds.of(x).plus(ValueBounds.of(y)), Int64Arithmetic::add, Int64Arithmetic::addConstant);
+        : commutative(
+            x,
+            y,
+            ValueBounds.of(x).plus(ValueBounds.of(y)),
+            Int64Arithmetic::add,
+            Int64Arithmetic::addConstant);
   }
 
   private static void addConstant(long[] a, long b, long[] results, int size) {
@@ -57,7 +62,12 @@ final class Int64Arithmetic {
     LongVector coded = CodeArithmetic.multiply(x, y);
     return coded != null
         ? Optional.of(coded)
-        : commutative(x, y, ValueBounds.of(x).times(ValueBounds.of(y)), Int64Arithmetic::multiply, Int64Arithmetic::multiplyByConstant);
+        : commutative(
+            x,
+            y,
+            ValueBounds.of(x).times(ValueBounds.of(y)),
+            Int64Arithmetic::multiply,
+            Int64Arithmetic::multiplyByConstant);
   }
 
   private static void multiplyByConstant(long[] a, long b, long[] results, int size) {
@@ -117,7 +127,8 @@ final class Int64Arithmetic {
     ValueBounds bounds =
         y.min() > 0 ? new ValueBounds(x.min() < 0 ? 1 - y.max() : 0, y.max() - 1) : null;
     if (coded == null && y.isConstant() && y.min() > 2 && within(x, 0, Long.MAX_VALUE)) {
-      return withConstant(x, y.min(), new ValueBounds(0, y.min() - 1), Int64Arithmetic::remainderByConstant);
+      return withConstant(
+          x, y.min(), new ValueBounds(0, y.min() - 1), Int64Arithmetic::remainderByConstant);
     }
     return coded != null ? coded : wide(x, y, bounds, Int64Arithmetic::remainder).orElseThrow();
   }
@@ -175,15 +186,26 @@ final class Int64Arithmetic {
     void run(long[] a, long b, long[] results, int size);
   }
 
-  /** Where the bounds rule an overflow out, a constant is neither checked nor spread over an array. */
-  private static Optional<Vector> commutative(LongVector x, LongVector y, @Nullable ValueBounds bounds, CheckedLoop loop, ConstantLoop constantLoop) {
+  /**
+   * Where the bounds rule an overflow out, a constant is neither checked nor spread over an array.
+   */
+  private static Optional<Vector> commutative(
+      LongVector x,
+      LongVector y,
+      @Nullable ValueBounds bounds,
+      CheckedLoop loop,
+      ConstantLoop constantLoop) {
     if (bounds == null || !(x.isConstant() || y.isConstant())) {
       return wide(x, y, bounds, loop);
     }
-    return Optional.of(y.isConstant() ? withConstant(x, y.min(), bounds, constantLoop) : withConstant(y, x.min(), bounds, constantLoop));
+    return Optional.of(
+        y.isConstant()
+            ? withConstant(x, y.min(), bounds, constantLoop)
+            : withConstant(y, x.min(), bounds, constantLoop));
   }
 
-  private static Vector withConstant(LongVector x, long constant, ValueBounds bounds, ConstantLoop loop) {
+  private static Vector withConstant(
+      LongVector x, long constant, ValueBounds bounds, ConstantLoop loop) {
     long[] results = x.arena().longs(x.size());
     loop.run(x.values(), constant, results, x.size());
     return bounds.vector(results, x.size(), x.arena());

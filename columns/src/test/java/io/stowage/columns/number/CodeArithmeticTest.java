@@ -58,10 +58,15 @@ class CodeArithmeticTest {
   void wideValuesAndAConstantGiveExactResultsOrNone(@ForAll long seed) {
     SplittableRandom random = new SplittableRandom(seed);
     LongVector coded = coded(random);
-    LongVector a = LongVector.bounded(coded.values(), coded.min(), coded.max(), null, ROWS, VectorArena.HEAP);
-    LongVector b = LongVector.constant(Math.max(1, magnitude(random, 63)) * (random.nextInt(4) == 0 ? -1 : 1), ROWS);
+    LongVector a =
+        LongVector.bounded(coded.values(), coded.min(), coded.max(), null, ROWS, VectorArena.HEAP);
+    LongVector b =
+        LongVector.constant(
+            Math.max(1, magnitude(random, 63)) * (random.nextInt(4) == 0 ? -1 : 1), ROWS);
     check((LongVector) Int64Arithmetic.add(b, a).orElse(null), row -> at(a, row).add(at(b, row)));
-    check((LongVector) Int64Arithmetic.multiply(a, b).orElse(null), row -> at(a, row).multiply(at(b, row)));
+    check(
+        (LongVector) Int64Arithmetic.multiply(a, b).orElse(null),
+        row -> at(a, row).multiply(at(b, row)));
     check((LongVector) Int64Arithmetic.remainder(a, b), row -> at(a, row).remainder(at(b, row)));
   }
 

@@ -614,6 +614,9 @@ public final class AdaptivePlanRunner {
         0,
         replanner.changes(),
         dispatcher.retries(),
-        dispatcher.workers(), Optional.empty(), Optional.empty(), data.group().id());
+        dispatcher.workers(),
+        Optional.empty(),
+        Optional.empty(),
+        data.group().id());
   }
 }

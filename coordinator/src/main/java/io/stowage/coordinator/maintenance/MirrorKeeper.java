@@ -1,38 +1,38 @@
 package io.stowage.coordinator.maintenance;
 
-import java.util.ArrayList;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.TableUse;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.coordinator.membership.ClusterView;
-import io.stowage.model.layout.ColocationGroup;
-import java.util.Comparator;
 import io.stowage.catalog.placement.Copyset;
-import java.time.Duration;
 import io.stowage.catalog.placement.GroupMirrors;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.workload.GroupLoadTracker.Load;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.schema.PastTableName;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import io.stowage.catalog.request.MembershipCatalogCommand;
 import java.util.Optional;
-import io.stowage.model.schema.PastTableName;
-import io.stowage.model.layout.Scheme;
 import java.util.Set;
-import java.util.stream.Stream;
-import java.util.function.Supplier;
-import io.stowage.model.table.Table;
-import io.stowage.model.table.TableLookup;
-import io.stowage.catalog.job.TableUse;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import io.stowage.coordinator.workload.WorkloadProfileUpdater;
-import io.stowage.coordinator.workload.GroupLoadTracker.Load;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * Gives busy co-location groups the {@link GroupMirrors} that their load needs, and says which tables
- * are copied to them. A mirror is added within half a minute of the load, and stays until it has not
- * been needed for longer than a day. So a load that comes each night copies nothing after the first.
- * For one thread.
+ * Gives busy co-location groups the {@link GroupMirrors} that their load needs, and says which
+ * tables are copied to them. A mirror is added within half a minute of the load, and stays until it
+ * has not been needed for longer than a day. So a load that comes each night copies nothing after
+ * the first. For one thread.
  */
 public final class MirrorKeeper {
   private static final System.Logger LOGGER = System.getLogger(MirrorKeeper.class.getName());
@@ -41,14 +41,14 @@ public final class MirrorKeeper {
   private static final int MOST_MIRRORS = 7;
 
   /**
-   * Gives every group that is read so many mirrors, whatever its load. It is for experiments and the
-   * simulation, and 0 turns mirrors off. See journal/mirrors.md.
+   * Gives every group that is read so many mirrors, whatever its load. It is for experiments and
+   * the simulation, and 0 turns mirrors off. See journal/mirrors.md.
    */
   private static final String FIXED_MIRRORS = "stowage.placement.mirrors";
 
   /**
-   * The tasks of small jobs have as little as a fifth of a full machine. A group may always take this
-   * share of its workers' cores, and on a busier cluster as much as the mean group does.
+   * The tasks of small jobs have as little as a fifth of a full machine. A group may always take
+   * this share of its workers' cores, and on a busier cluster as much as the mean group does.
    */
   private static final double HARMLESS_SHARE = 0.04;
 
@@ -74,7 +74,8 @@ public final class MirrorKeeper {
   private final Map<Long, Peak> peaks = new HashMap<>();
 
   /** The clock must be monotonic, and may have any origin. */
-  public MirrorKeeper(Catalog catalog, ClusterView view, WorkloadProfileUpdater history, Supplier<Duration> clock) {
+  public MirrorKeeper(
+      Catalog catalog, ClusterView view, WorkloadProfileUpdater history, Supplier<Duration> clock) {
     this.catalog = catalog;
     this.view = view;
     this.history = history;
@@ -100,43 +101,68 @@ public final class MirrorKeeper {
 
   private List<GroupMirrors> choose(ClusterTopology topology, Map<Long, Load> loads) {
     int cores = topology.up().stream().mapToInt(worker -> worker.spec().cores()).sum();
-    double share = Math.max(HARMLESS_SHARE, loads.values().stream().mapToDouble(Load::cores).sum() / Math.max(1, cores));
+    double share =
+        Math.max(
+            HARMLESS_SHARE,
+            loads.values().stream().mapToDouble(Load::cores).sum() / Math.max(1, cores));
     Map<Long, GroupMirrors> mirrors = new TreeMap<>();
     topology.mirrors().forEach(present -> mirrors.put(present.group(), present));
     peaks.keySet().retainAll(mirrors.keySet());
 
     Map<Long, List<Table>> tables = oftenReadTables(candidates(topology, loads, share));
     var sites = new MirrorSiteChooser(topology);
-    tables.forEach((id, own) -> groupOfLargest(own).ifPresent(group -> sites.addLoad(group, loads.getOrDefault(id, Load.NONE).cores())));
+    tables.forEach(
+        (id, own) ->
+            groupOfLargest(own)
+                .ifPresent(
+                    group -> sites.addLoad(group, loads.getOrDefault(id, Load.NONE).cores())));
 
     tables.forEach(
         (id, own) -> {
           GroupMirrors present = mirrors.getOrDefault(id, GroupMirrors.NONE);
           Optional<ColocationGroup> group = groupOfLargest(own);
-          int needed = group.map(it -> needed(loads.getOrDefault(id, Load.NONE), share * sites.coresOf(it), present)).orElse(0);
+          int needed =
+              group
+                  .map(
+                      it ->
+                          needed(
+                              loads.getOrDefault(id, Load.NONE),
+                              share * sites.coresOf(it),
+                              present))
+                  .orElse(0);
           int count = Integer.getInteger(FIXED_MIRRORS, kept(id, needed, present.shifts().size()));
           List<Integer> shifts = new ArrayList<>(present.shifts().stream().limit(count).toList());
           while (shifts.size() < count && group.isPresent()) {
             shifts.add(sites.next(group.get(), shifts));
           }
           if (shifts.size() != present.shifts().size()) {
-            LOGGER.log(System.Logger.Level.INFO, "group %08x now has %d mirrors".formatted(id >>> Integer.SIZE, shifts.size()));
+            LOGGER.log(
+                System.Logger.Level.INFO,
+                "group %08x now has %d mirrors".formatted(id >>> Integer.SIZE, shifts.size()));
           }
           mirrors.put(id, new GroupMirrors(id, shifts, layoutsToCopy(own, present)));
         });
     return mirrors.values().stream().filter(each -> !each.isEmpty()).toList();
   }
 
-  /** The groups that have mirrors, and those whose load would be too much for the fewest workers. */
-  private static List<Long> candidates(ClusterTopology topology, Map<Long, Load> loads, double share) {
-    double least = Integer.getInteger(FIXED_MIRRORS, 0) > 0 ? 0 : share * Copyset.COPIES * topology.groupWidths().narrowest();
+  /**
+   * The groups that have mirrors, and those whose load would be too much for the fewest workers.
+   */
+  private static List<Long> candidates(
+      ClusterTopology topology, Map<Long, Load> loads, double share) {
+    double least =
+        Integer.getInteger(FIXED_MIRRORS, 0) > 0
+            ? 0
+            : share * Copyset.COPIES * topology.groupWidths().narrowest();
     Stream<Long> busy =
         loads.entrySet().stream()
             .filter(load -> load.getKey() != 0 && load.getValue().cores() >= least)
             .sorted(Comparator.comparingDouble(load -> -load.getValue().cores()))
             .limit(MOST_GROUPS)
             .map(Map.Entry::getKey);
-    return Stream.concat(busy, topology.mirrors().stream().map(GroupMirrors::group)).distinct().toList();
+    return Stream.concat(busy, topology.mirrors().stream().map(GroupMirrors::group))
+        .distinct()
+        .toList();
   }
 
   /** For each of these groups, its tables that have often been read as they lie now. */
@@ -144,8 +170,13 @@ public final class MirrorKeeper {
     Map<Long, List<Table>> tables = new LinkedHashMap<>();
     for (long id : groups) {
       List<TableUse> uses =
-          history.tableUses().mostReadIn(id, 2 * MOST_TABLES).stream().filter(use -> !PastTableName.isOne(use.table())).toList();
-      TableLookup found = uses.isEmpty() ? TableLookup.of(List.of()) : catalog.tables(uses.stream().map(TableUse::table).toList());
+          history.tableUses().mostReadIn(id, 2 * MOST_TABLES).stream()
+              .filter(use -> !PastTableName.isOne(use.table()))
+              .toList();
+      TableLookup found =
+          uses.isEmpty()
+              ? TableLookup.of(List.of())
+              : catalog.tables(uses.stream().map(TableUse::table).toList());
       List<Table> own = new ArrayList<>();
       for (TableUse use : uses) {
         Optional<Table> table = found.find(use.table());
@@ -163,7 +194,9 @@ public final class MirrorKeeper {
   }
 
   private boolean isIn(long id, Scheme slices) {
-    return slices.group().id() == id && !slices.group().spansCluster() && view.topology().placement().appliesTo(slices);
+    return slices.group().id() == id
+        && !slices.group().spansCluster()
+        && view.topology().placement().appliesTo(slices);
   }
 
   /** {@code room} is the load that the group's home may take, and so may each mirror. */
@@ -179,16 +212,22 @@ public final class MirrorKeeper {
     Duration now = clock.get();
     Peak before = peaks.getOrDefault(group, new Peak(0, now));
     int peak = Math.max(needed, before.mirrors());
-    boolean startsAgain = needed >= present || now.minus(before.since()).compareTo(RegroupJobGenerator.LASTING_CALM) >= 0;
+    boolean startsAgain =
+        needed >= present
+            || now.minus(before.since()).compareTo(RegroupJobGenerator.LASTING_CALM) >= 0;
     peaks.put(group, startsAgain ? new Peak(0, now) : new Peak(peak, before.since()));
     return startsAgain ? peak : present;
   }
 
-  /** The tables that have their copies keep them, so that two which are read alike do not take turns. */
+  /**
+   * The tables that have their copies keep them, so that two which are read alike do not take
+   * turns.
+   */
   private static List<Long> layoutsToCopy(List<Table> tables, GroupMirrors present) {
     Set<Long> layouts = new TreeSet<>();
     long room = MOST_BYTES_PER_SLICE;
-    for (Table table : tables.stream().sorted(Comparator.comparing(it -> !present.copies(it))).toList()) {
+    for (Table table :
+        tables.stream().sorted(Comparator.comparing(it -> !present.copies(it))).toList()) {
       long bytes = table.statistics().bytes() / groupOf(table).points().size();
       if (bytes <= room && layouts.size() < MOST_TABLES) {
         layouts.add(table.layoutVersion());
@@ -198,9 +237,10 @@ public final class MirrorKeeper {
     return List.copyOf(layouts);
   }
 
-  
   private static Optional<ColocationGroup> groupOfLargest(List<Table> tables) {
-    return tables.stream().max(Comparator.comparingLong(table -> table.statistics().bytes())).map(MirrorKeeper::groupOf);
+    return tables.stream()
+        .max(Comparator.comparingLong(table -> table.statistics().bytes()))
+        .map(MirrorKeeper::groupOf);
   }
 
   private static ColocationGroup groupOf(Table table) {

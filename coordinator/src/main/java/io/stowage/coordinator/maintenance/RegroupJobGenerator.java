@@ -16,7 +16,6 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
 
 /**
  * Schedules the steps by which co-location groups widen, narrow, move and merge. For one thread.
@@ -27,7 +26,7 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
 
   private static final int WORKERS_FOR_EACH_JOB = 32;
   private static final int MOST_JOBS_AT_ONCE = 16;
-  
+
   private static final double OCCUPIED_TASKS_PER_CORE = 1;
 
   /** The search reads every table, so it may take one part in this many of the catalog's time. */
@@ -41,7 +40,7 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
   private final ToDoubleFunction<WorkerId> queue;
   private final Predicate<WorkerId> hasFullLink;
   private final Supplier<Duration> clock;
-  
+
   private final Map<MisplacedTable, Duration> dueSince = new HashMap<>();
   private Duration nextSearch;
 
@@ -68,7 +67,7 @@ public final class RegroupJobGenerator implements MaintenanceJobGenerator {
 
   @Override
   public List<MaintenanceJob> plan() {
-    
+
     if (clock.get().compareTo(nextSearch) < 0) {
       return List.of();
     }

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.node;
 
-import io.stowage.coordinator.maintenance.MirrorKeeper;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -15,6 +14,7 @@ import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.coordinator.maintenance.MirrorKeeper;
 import io.stowage.coordinator.maintenance.RangeGrowthJobGenerator;
 import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
@@ -259,7 +259,9 @@ public final class CoordinatorNode implements AutoCloseable {
     maintenancePlanners(config, jobs)
         .forEach(
             (name, planner) -> tasks.add(new PeriodicTask(name, () -> maintenance.step(planner))));
-    var mirrors = new MirrorKeeper(catalog, membership.view(), jobs.workload(), () -> Duration.ofNanos(System.nanoTime()));
+    var mirrors =
+        new MirrorKeeper(
+            catalog, membership.view(), jobs.workload(), () -> Duration.ofNanos(System.nanoTime()));
     tasks.add(new PeriodicTask("mirroring busy groups", mirrors::step));
     RunningServices started =
         new RunningServices(

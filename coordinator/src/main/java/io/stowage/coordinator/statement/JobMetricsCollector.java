@@ -296,7 +296,9 @@ public final class JobMetricsCollector {
         replans,
         retries,
         runs.stream().mapToInt(JobMetrics::workers).max().orElse(0),
-        fallback, layoutUsage, runs.stream().mapToLong(JobMetrics::group).filter(id -> id != 0).findFirst().orElse(0));
+        fallback,
+        layoutUsage,
+        runs.stream().mapToLong(JobMetrics::group).filter(id -> id != 0).findFirst().orElse(0));
   }
 
   private TaskCounters counters() {

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import java.util.OptionalLong;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.model.external.ExternalFile;
@@ -12,6 +11,7 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.Collection;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The current locations of an attempt's input files and task outputs. */
 public interface DataLocations {

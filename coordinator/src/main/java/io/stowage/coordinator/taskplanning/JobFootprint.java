@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import io.stowage.catalog.placement.GroupMirrors;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -8,6 +7,7 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
@@ -105,7 +105,9 @@ public final class JobFootprint {
     return data.takesTasks(worker) && !load.isLagging(worker);
   }
 
-  /** The shift of the {@linkplain GroupMirrors mirror} of a group on which the job runs and writes. */
+  /**
+   * The shift of the {@linkplain GroupMirrors mirror} of a group on which the job runs and writes.
+   */
   int mirrorOf(ColocationGroup group) {
     if (data.mirrorAffinity().isEmpty() || data.topology().mirrorsOf(group).isEmpty()) {
       return mirrors.computeIfAbsent(group.id(), _ -> GroupMirrors.HOME);
@@ -118,7 +120,16 @@ public final class JobFootprint {
                     group,
                     data.manifests().stream()
                         .flatMap(JobFootprint::parts)
-                        .filter(part -> part.table().layout().slices().filter(slices -> slices.group().id() == id && data.topology().placement().appliesTo(slices)).isPresent())
+                        .filter(
+                            part ->
+                                part.table()
+                                    .layout()
+                                    .slices()
+                                    .filter(
+                                        slices ->
+                                            slices.group().id() == id
+                                                && data.topology().placement().appliesTo(slices))
+                                    .isPresent())
                         .toList(),
                     data.mirrorAffinity().getAsLong()));
   }
@@ -152,13 +163,19 @@ public final class JobFootprint {
             .reduce(1, Math::max);
     int stride = width < homes.size() && homes.size() % width == 0 ? homes.size() / width : 1;
     int count = homes.size() / stride;
-    // A busy group's files are in every holder's cache, and its queues change faster than they are heard.
-    int turn = brief == 0 || data.topology().mirrorsOf(group).isEmpty() ? 0 : random.nextInt(Copyset.COPIES);
+    // A busy group's files are in every holder's cache, and its queues change faster than they are
+    // heard.
+    int turn =
+        brief == 0 || data.topology().mirrorsOf(group).isEmpty()
+            ? 0
+            : random.nextInt(Copyset.COPIES);
     List<WorkerId> leaders =
         among(
             IntStream.range(0, count)
                 .mapToObj(
-                    i -> new HolderBalancer.Share(inTurn(homes.get(i * stride), turn), jobWork / count))
+                    i ->
+                        new HolderBalancer.Share(
+                            inTurn(homes.get(i * stride), turn), jobWork / count))
                 .toList());
     return IntStream.range(0, homes.size())
         .mapToObj(

@@ -1,27 +1,29 @@
 package io.stowage.coordinator.taskplanning;
 
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.GroupMirrors;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collections;
-import io.stowage.model.layout.ColocationGroup;
 import java.util.Comparator;
-import io.stowage.catalog.placement.Copyset;
-import io.stowage.model.table.DataFile;
-import io.stowage.catalog.placement.GroupMirrors;
-import io.stowage.model.layout.KeyHash;
 import java.util.List;
-import io.stowage.model.layout.Scheme;
 import java.util.SplittableRandom;
-import io.stowage.model.table.TableManifest;
 import java.util.function.ToDoubleFunction;
-import io.stowage.model.table.WorkerId;
+
 /**
- * Chooses the one of a group's {@link GroupMirrors} that a job runs on. It must have the most of the
- * job's input. Among several, each user has a favourite, so that a user's outputs meet in place. A job
- * leaves that only for one that is clearly quicker.
+ * Chooses the one of a group's {@link GroupMirrors} that a job runs on. It must have the most of
+ * the job's input. Among several, each user has a favourite, so that a user's outputs meet in
+ * place. A job leaves that only for one that is clearly quicker.
  *
  * @param slowness how many times longer a task takes on a worker than on an idle, typical one
  */
-record MirrorChooser(DataLocations data, ToDoubleFunction<WorkerId> slowness, SplittableRandom random) {
+record MirrorChooser(
+    DataLocations data, ToDoubleFunction<WorkerId> slowness, SplittableRandom random) {
   private static final int SAMPLED_FILES = 64;
   private static final double CLEARLY = 1.3;
 
@@ -46,7 +48,8 @@ record MirrorChooser(DataLocations data, ToDoubleFunction<WorkerId> slowness, Sp
     if (fullest.size() < 2) {
       return fullest.isEmpty() ? GroupMirrors.HOME : fullest.getFirst();
     }
-    int favourite = Collections.max(fullest, Comparator.comparingLong(shift -> KeyHash.combine(user, shift)));
+    int favourite =
+        Collections.max(fullest, Comparator.comparingLong(shift -> KeyHash.combine(user, shift)));
     fullest.remove(Integer.valueOf(favourite));
     int other = fullest.get(random.nextInt(fullest.size()));
     return CLEARLY * slownessOf(group, other) < slownessOf(group, favourite) ? other : favourite;

@@ -1,23 +1,23 @@
 package io.stowage.coordinator.workload;
 
-import java.util.ArrayList;
 import com.google.common.collect.Comparators;
-import java.time.Duration;
 import io.stowage.catalog.job.JobMetrics;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+
 /**
  * Measures what users' jobs take of each co-location group. A job is known only when it has ended.
- * It then counts for as long again as it ran, and for at least half a minute. Safe for many threads.
+ * It then counts for as long again as it ran, and for at least half a minute. Safe for many
+ * threads.
  */
 public final class GroupLoadTracker {
   private static final Duration SHORTEST_WINDOW = Duration.ofSeconds(30);
 
   /** What a job's calls and files cost each of its workers, beside its tasks. */
   private static final double SECONDS_FOR_EACH_WORKER = 0.012;
-
-  
 
   /**
    * Means over the last half minute.
@@ -44,7 +44,8 @@ public final class GroupLoadTracker {
   public synchronized void add(JobMetrics job) {
     Duration window = Comparators.max(SHORTEST_WINDOW, Duration.ofMillis(job.runningMs()));
     double seconds = job.counters().cpuMicros() / 1e6 + SECONDS_FOR_EACH_WORKER * job.workers();
-    var load = new Load(seconds * 1000 / window.toMillis(), (double) job.runningMs() / window.toMillis());
+    var load =
+        new Load(seconds * 1000 / window.toMillis(), (double) job.runningMs() / window.toMillis());
     if (isWatched) {
       unsampled.add(new Job(job.group(), load, window));
     }

@@ -1,20 +1,21 @@
 package io.stowage.coordinator.workload;
 
-import java.util.HashSet;
-import java.util.function.Predicate;
-import java.util.Set;
 import com.google.common.collect.EvictingQueue;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.TableUse;
 import io.stowage.catalog.naming.StorageKeys;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Queue;
 import java.util.SequencedMap;
+import java.util.Set;
+import java.util.function.Predicate;
+
 /**
- * Sums up which tables users' jobs read. It is bounded by forgetting the tables that have been unread
- * for longest. Safe for many threads.
+ * Sums up which tables users' jobs read. It is bounded by forgetting the tables that have been
+ * unread for longest. Safe for many threads.
  */
 public final class TableUseTracker {
   private static final int MOST_TABLES = 20_000;
@@ -56,7 +57,8 @@ public final class TableUseTracker {
 
   /** Likewise, of those that are often read, and by jobs of this group too. */
   public synchronized List<TableUse> mostReadIn(long group, int tables) {
-    return mostReadOf(use -> use.latest.size() >= TableUse.OFTEN && use.groups.contains(group), tables);
+    return mostReadOf(
+        use -> use.latest.size() >= TableUse.OFTEN && use.groups.contains(group), tables);
   }
 
   /** For a table that no longer exists. */

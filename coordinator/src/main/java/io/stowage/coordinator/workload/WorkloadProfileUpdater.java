@@ -65,8 +65,8 @@ public final class WorkloadProfileUpdater {
   }
 
   public GroupLoadTracker groupLoads() {
- return groupLoads;
-}
+    return groupLoads;
+  }
 
   /** Adds the jobs that have ended since the last call, and returns the profile. */
   public WorkloadLayoutProfile catchUp() {
@@ -125,8 +125,7 @@ public final class WorkloadProfileUpdater {
       return;
     }
     if (!job.submission().principal().equals(UserIdentity.SYSTEM)) {
-      job.attempt()
-          .ifPresent(attempt -> tableUses.add(attempt, job.metrics().group()));
+      job.attempt().ifPresent(attempt -> tableUses.add(attempt, job.metrics().group()));
       groupLoads.add(job.metrics());
     }
     long shuffled = job.metrics().counters().shuffledBytes();

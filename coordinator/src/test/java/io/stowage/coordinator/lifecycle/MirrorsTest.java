@@ -1,34 +1,38 @@
 package io.stowage.coordinator.lifecycle;
 
-import com.google.common.collect.Sets;
-import org.junit.jupiter.api.BeforeEach;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.placement.ClusterPlacement;
-import java.util.stream.Collectors;
-import io.stowage.model.layout.ColocationGroup;
-import io.stowage.catalog.placement.Copyset;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import java.util.HashMap;
-import io.stowage.catalog.job.JobMetrics;
-import java.util.List;
-import java.util.Map;
-import io.stowage.coordinator.maintenance.MirrorKeeper;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.stowage.catalog.reply.ReplicaRepairList;
-import java.util.Set;
-import io.stowage.catalog.job.TableUse;
-import io.stowage.model.stage.TaskCounters;
-import org.junit.jupiter.api.Test;
-import io.stowage.model.table.WorkerId;
-import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import static org.assertj.core.api.Assertions.assertThat;
 
-/** A busy group gets the workers that its load needs, and a steady load then copies nothing more. */
+import com.google.common.collect.Sets;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.TableUse;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.maintenance.MirrorKeeper;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.layout.ColocationGroup;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.table.WorkerId;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * A busy group gets the workers that its load needs, and a steady load then copies nothing more.
+ */
 class MirrorsTest extends InMemoryClusterTestBase {
   private static final String BY_KEY = "PARTITIONED BY HASH (k) SORTED BY (k)";
-  private static final String JOIN = "SET broadcast = off; SELECT count(*), sum(x.v + y.v) FROM %s x JOIN %s y USING (k)";
+  private static final String JOIN =
+      "SET broadcast = off; SELECT count(*), sum(x.v + y.v) FROM %s x JOIN %s y USING (k)";
   private static final String JOINED = "2000|18000";
   private static final Duration TICK = Duration.ofSeconds(5);
 
@@ -51,7 +55,9 @@ class MirrorsTest extends InMemoryClusterTestBase {
 
   private static void loadAndRead(SessionTestClient owner, String... tables) {
     for (String table : tables) {
-      owner.run("CREATE TABLE %s %s AS SELECT k, k %% 10 AS v FROM generate_series(1, 2000) g(k)".formatted(table, BY_KEY));
+      owner.run(
+          "CREATE TABLE %s %s AS SELECT k, k %% 10 AS v FROM generate_series(1, 2000) g(k)"
+              .formatted(table, BY_KEY));
       owner.run("GRANT SELECT ON %s TO PUBLIC".formatted(table));
     }
     for (int read = 0; read < TableUse.OFTEN; read++) {
@@ -68,11 +74,15 @@ class MirrorsTest extends InMemoryClusterTestBase {
   }
 
   private Set<WorkerId> holdersOf(String table) {
-    return cluster.manifest(table).files().stream().flatMap(file -> file.holders().stream()).collect(Collectors.toSet());
+    return cluster.manifest(table).files().stream()
+        .flatMap(file -> file.holders().stream())
+        .collect(Collectors.toSet());
   }
 
   private Set<WorkerId> homeOf(String table) {
-    return cluster.catalog().topology().placement().homesOf(groupOf(table)).stream().flatMap(copyset -> copyset.members().stream()).collect(Collectors.toSet());
+    return cluster.catalog().topology().placement().homesOf(groupOf(table)).stream()
+        .flatMap(copyset -> copyset.members().stream())
+        .collect(Collectors.toSet());
   }
 
   private List<ReplicaRepairList.FileRepair> repairs() {
@@ -82,7 +92,27 @@ class MirrorsTest extends InMemoryClusterTestBase {
   private void addLoad(String table, double cores, double jobsAtOnce) {
     var counters = TaskCounters.ofUsage(Math.round(cores * TICK.toMillis() * 1000), 0);
     long runningMs = Math.round(jobsAtOnce * TICK.toMillis());
-    history.groupLoads().add(new JobMetrics(0, 0, runningMs, counters, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, Optional.empty(), Optional.empty(), groupOf(table).id()));
+    history
+        .groupLoads()
+        .add(
+            new JobMetrics(
+                0,
+                0,
+                runningMs,
+                counters,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                groupOf(table).id()));
   }
 
   private void runFor(Duration time, double cores, double jobsAtOnce) {
@@ -103,7 +133,8 @@ class MirrorsTest extends InMemoryClusterTestBase {
 
   @ParameterizedTest
   @CsvSource({"0.6, 6, 0", "0.9, 6, 1", "3, 6, 2", "3, 1, 0"})
-  void aLoadThatComesEachNightGetsItsMirrorsInItsFirstMinute(double cores, double jobsAtOnce, int wanted) {
+  void aLoadThatComesEachNightGetsItsMirrorsInItsFirstMinute(
+      double cores, double jobsAtOnce, int wanted) {
     runFor(Duration.ofSeconds(40), cores, jobsAtOnce);
     assertThat(mirrors()).hasSize(wanted);
     assertThat(holdersOf("b")).hasSizeGreaterThanOrEqualTo(11 * (1 + wanted));
@@ -118,7 +149,9 @@ class MirrorsTest extends InMemoryClusterTestBase {
 
     rest(Duration.ofDays(2));
     assertThat(mirrors()).isEmpty();
-    assertThat(repairs()).allMatch(repair -> repair.surplus().size() == repair.file().holders().size() - Copyset.COPIES);
+    assertThat(repairs())
+        .allMatch(
+            repair -> repair.surplus().size() == repair.file().holders().size() - Copyset.COPIES);
     assertThat(repairs()).hasSize(wanted == 0 ? 0 : 8);
   }
 
@@ -143,7 +176,8 @@ class MirrorsTest extends InMemoryClusterTestBase {
     for (String left : byPlace.values()) {
       for (String right : byPlace.values()) {
         assertThat(reader.run(JOIN.formatted(left, right))).isEqualTo(JOINED);
-        assertThat(Long.parseLong(reader.lastJob("shuffled_bytes"))).isLessThan(Long.parseLong(reader.lastJob("naive_bytes")));
+        assertThat(Long.parseLong(reader.lastJob("shuffled_bytes")))
+            .isLessThan(Long.parseLong(reader.lastJob("naive_bytes")));
       }
     }
 
@@ -183,6 +217,6 @@ class MirrorsTest extends InMemoryClusterTestBase {
     assertThat(placement.homesOf(groupOf("a").shiftedBy(mirrors().getFirst())))
         .flatExtracting(Copyset::members)
         .filteredOn(Sets.union(holdersOf("c"), homeOf("a"))::contains)
-.hasSizeLessThanOrEqualTo(1);
+        .hasSizeLessThanOrEqualTo(1);
   }
 }

@@ -58,9 +58,7 @@ class SmallClusterWidthTest {
       assertThat(
               cluster
                   .first()
-                  .call(
-                      new CatalogQuery.FindMisplacedTables(
-                          List.of(), List.of(), List.of())))
+                  .call(new CatalogQuery.FindMisplacedTables(List.of(), List.of(), List.of())))
           .isEmpty();
     }
   }

@@ -10,11 +10,9 @@ import io.stowage.coordinator.maintenance.RegroupJobGenerator;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.Table;
-import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,7 +28,7 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
   private static final Duration TICK = Duration.ofMinutes(20);
 
   private Duration now = Duration.ZERO;
-  
+
   private boolean linksAreFull;
   private WorkloadProfileUpdater history;
   private RegroupJobGenerator generator;
@@ -47,12 +45,7 @@ class WidthsFollowUseTest extends InMemoryClusterTestBase {
     history = new WorkloadProfileUpdater(first);
     generator =
         new RegroupJobGenerator(
-            first,
-            first.view::topology,
-            history,
-            _ -> 0,
-            _ -> linksAreFull,
-            () -> now);
+            first, first.view::topology, history, _ -> 0, _ -> linksAreFull, () -> now);
     runner = new MaintenanceRunner(first, first.view, first.jobs, () -> now);
   }
 

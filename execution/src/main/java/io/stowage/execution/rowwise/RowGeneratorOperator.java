@@ -1,8 +1,8 @@
 package io.stowage.execution.rowwise;
 
-import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
@@ -75,6 +75,9 @@ public final class RowGeneratorOperator implements BatchOperator {
       values[i] = start + i * step;
     }
     long last = values[count - 1];
-    return Batch.of(count, LongVector.bounded(values, Math.min(start, last), Math.max(start, last), null, count, VectorArena.HEAP));
+    return Batch.of(
+        count,
+        LongVector.bounded(
+            values, Math.min(start, last), Math.max(start, last), null, count, VectorArena.HEAP));
   }
 }

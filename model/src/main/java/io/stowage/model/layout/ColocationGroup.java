@@ -71,7 +71,10 @@ public record ColocationGroup(long id, List<Integer> points, int ownSlices, bool
 
   /** The same slices, all so much further along the ring. */
   public ColocationGroup shiftedBy(int shift) {
-    return shift == 0 ? this : new ColocationGroup(id, points.stream().map(point -> point + shift).toList(), ownSlices, declared);
+    return shift == 0
+        ? this
+        : new ColocationGroup(
+            id, points.stream().map(point -> point + shift).toList(), ownSlices, declared);
   }
 
   /** Whether equal slices of both groups are on the same workers. */

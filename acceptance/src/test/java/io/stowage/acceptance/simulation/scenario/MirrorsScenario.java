@@ -1,26 +1,27 @@
 package io.stowage.acceptance.simulation.scenario;
 
-import java.util.ArrayList;
-import java.util.function.BiFunction;
-import io.stowage.model.access.BuiltInUsers;
-import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.acceptance.simulation.SimulationResult;
+import io.stowage.acceptance.simulation.machine.SimulatedProcess;
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.job.TableUse;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.optimizer.PlannerMode;
 import java.time.Duration;
-import java.util.stream.IntStream;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import io.stowage.optimizer.PlannerMode;
-import io.stowage.acceptance.simulation.machine.SimulatedProcess;
-import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
-import io.stowage.acceptance.simulation.SimulationResult;
-import java.util.stream.Stream;
-import io.stowage.catalog.job.TableUse;
 import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * Runs one seed in which a narrow group gains and loses mirrors, while clients change its tables, copy
- * them, and query the copies, and faults are injected. In the end repair must have nothing left to do.
+ * Runs one seed in which a narrow group gains and loses mirrors, while clients change its tables,
+ * copy them, and query the copies, and faults are injected. In the end repair must have nothing
+ * left to do.
  */
 public final class MirrorsScenario implements BiFunction<Long, Boolean, SimulationResult> {
   private static final String MIRRORS = "stowage.placement.mirrors";
@@ -46,10 +47,13 @@ public final class MirrorsScenario implements BiFunction<Long, Boolean, Simulati
     var checker = new SimulationInvariantChecker(simulation, cluster);
     var workload = new SimulationWorkload(simulation);
     var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
-    var admin = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
+    var admin =
+        new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
     cluster.coordinators.forEach(cluster::startCoordinator);
     cluster.hosts.forEach(cluster::startWorker);
-    SimulationScenario.finish(simulation, List.of(SimulationScenario.start(process, () -> prepare(simulation, workload, admin))));
+    SimulationScenario.finish(
+        simulation,
+        List.of(SimulationScenario.start(process, () -> prepare(simulation, workload, admin))));
 
     simulation.runFor(Duration.ofSeconds(simulation.random().nextInt(15)));
 
@@ -61,7 +65,10 @@ public final class MirrorsScenario implements BiFunction<Long, Boolean, Simulati
                 () -> workload.insert(admin),
                 () -> workload.query(admin, DIGEST.formatted(simulation.anyOf(copies))),
                 () -> vary(simulation, cluster, admin))
-            .<Future<?>>map(step -> SimulationScenario.start(process, () -> SimulationScenario.repeat(STEPS, admin, step)))
+            .<Future<?>>map(
+                step ->
+                    SimulationScenario.start(
+                        process, () -> SimulationScenario.repeat(STEPS, admin, step)))
             .toList();
     new SimulatedFaultInjector(simulation, cluster).start();
     simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
@@ -85,7 +92,9 @@ public final class MirrorsScenario implements BiFunction<Long, Boolean, Simulati
     simulation.check(repairs.isEmpty(), "repair never came to rest", repairs);
   }
 
-  private static void prepare(SimulationEventLoop simulation, SimulationWorkload workload, SimulatedSqlClient admin) throws InterruptedException {
+  private static void prepare(
+      SimulationEventLoop simulation, SimulationWorkload workload, SimulatedSqlClient admin)
+      throws InterruptedException {
     workload.prepare(admin);
     for (String sql :
         List.of(
@@ -100,25 +109,34 @@ public final class MirrorsScenario implements BiFunction<Long, Boolean, Simulati
     for (int read = 0; read < TableUse.OFTEN; read++) {
       workload.read(admin);
     }
-    
   }
 
   /** Each has all the rows of weights, so any of them gives the same digest. */
-  private static void copy(SimulationEventLoop simulation, SimulatedSqlClient admin, List<String> copies, String name) throws InterruptedException {
+  private static void copy(
+      SimulationEventLoop simulation, SimulatedSqlClient admin, List<String> copies, String name)
+      throws InterruptedException {
     String how = simulation.chance(0.25) ? "CLONE" : "AS TABLE";
     if (admin.write("CREATE TABLE %s %s %s".formatted(name, how, simulation.anyOf(copies)))) {
       copies.add(name);
     }
     if (simulation.chance(0.3)) {
-      var _ = admin.write("UPDATE %s SET v = v + 0 WHERE k < 9".formatted(simulation.anyOf(copies)));
+      var _ =
+          admin.write("UPDATE %s SET v = v + 0 WHERE k < 9".formatted(simulation.anyOf(copies)));
     }
   }
 
-  private static void vary(SimulationEventLoop simulation, SimulatedCluster cluster, SimulatedSqlClient admin) throws InterruptedException {
+  private static void vary(
+      SimulationEventLoop simulation, SimulatedCluster cluster, SimulatedSqlClient admin)
+      throws InterruptedException {
     if (simulation.chance(0.3)) {
       System.setProperty(MIRRORS, Integer.toString(simulation.random().nextInt(3)));
     }
-    if (cluster.catalog.peek(new CatalogQuery.ReadManifest("weights")).orElseThrow().files().stream()
+    if (cluster
+        .catalog
+        .peek(new CatalogQuery.ReadManifest("weights"))
+        .orElseThrow()
+        .files()
+        .stream()
         .anyMatch(file -> file.holders().size() > Copyset.COPIES + 1)) {
       simulation.count("table mirrored");
     }

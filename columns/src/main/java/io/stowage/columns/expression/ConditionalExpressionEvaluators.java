@@ -82,6 +82,10 @@ final class ConditionalExpressionEvaluators {
     return context -> {
       Vector result = candidates.getFirst().evaluate(context);
       for (int c = 1; c < candidates.size() && result.nulls() != null; c++) {
+        if (result.isAllNull()) {
+          result = candidates.get(c).evaluate(context);
+          continue;
+        }
         int[] present = NullMasks.present(result.nulls(), context.rows(), context.arena());
         result =
             VectorBlend.choose(

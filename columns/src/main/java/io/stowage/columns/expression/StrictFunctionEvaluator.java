@@ -53,6 +53,9 @@ final class StrictFunctionEvaluator implements ExpressionEvaluator {
       values[a] = value.withNulls(null);
     }
     long room = context.budget().textRoom();
+    if (nulls != null && NullMasks.areAll(nulls, size)) {
+      return Vector.allNull(type, size);
+    }
     if (nulls == null) {
       return kernel.apply(new KernelArguments(values, room));
     }
@@ -76,9 +79,7 @@ final class StrictFunctionEvaluator implements ExpressionEvaluator {
       resultOfRow[row] = count | missing;
       count += 1 + missing;
     }
-    if (count == 0) {
-      return Vector.allNull(type, size);
-    }
+
     for (int a = 0; a < values.length; a++) {
       values[a] = values[a].gather(present, count);
     }

@@ -133,6 +133,9 @@ public final class NullMasks {
     if (a == null || b == null) {
       return a == null ? b : a;
     }
+    if (areShared(a) || areShared(b)) {
+      return ALL;
+    }
     boolean[] either = arena.flags(size);
     System.arraycopy(a, 0, either, 0, size);
     for (int i = 0; i < size; i++) {

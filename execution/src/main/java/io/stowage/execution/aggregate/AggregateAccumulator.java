@@ -58,8 +58,10 @@ public abstract sealed class AggregateAccumulator
 
   /** Adds each row to its group. */
   public final void add(Vector values, int[] groups) {
-    prefetch(groups, values.size());
-    addRows(values, groups);
+    if (!values.isAllNull()) {
+      prefetch(groups, values.size());
+      addRows(values, groups);
+    }
   }
 
   /** Adds the rows from {@code from} up to {@code to} to one group. */

@@ -181,8 +181,10 @@ final class AggregateAccumulatorSet {
   /** Adds what {@link #states} returned. */
   void merge(Batch states, int[] groups) {
     for (int c = 0; c < accumulators.size(); c++) {
-      accumulators.get(c).prefetch(groups, states.rows());
-      accumulators.get(c).merge(states.column(c), groups);
+      if (!states.column(c).isAllNull()) {
+        accumulators.get(c).prefetch(groups, states.rows());
+        accumulators.get(c).merge(states.column(c), groups);
+      }
     }
   }
 

@@ -16,9 +16,13 @@ public final class RangeAggregates {
   /** A call's result for each range, or null for another function or form of vector. */
   public static @Nullable Vector of(
       AggregateCall call, AggregateArgumentReader reader, Batch batch, RowRanges ranges) {
-    return computes(call)
-        ? of(call, reader.unfiltered(batch), reader.counted(batch, ranges.arena), ranges)
-        : null;
+    if (!computes(call)) {
+      return null;
+    }
+    Vector argument = reader.unfiltered(batch);
+    return argument.isAllNull() && call.function() != AggregateFunction.COUNT
+        ? Vector.allNull(call.output().type(), ranges.size)
+        : of(call, argument, reader.counted(batch, ranges.arena), ranges);
   }
 
   /** Likewise, of an argument that has been filtered already. */

@@ -32,7 +32,7 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
     for (NumericVector part : parts) {
 
       if (part.high() != null) {
-        excess.include(excessOf(part));
+        excess.include(excessOf(part, VectorArena.HEAP));
       }
       includeScales(part, scales);
     }
@@ -50,10 +50,29 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
         : new LongVector(numbers.low(), numbers.nulls(), numbers.size());
   }
 
-  private static LongVector excessOf(NumericVector numbers) {
+  private static LongVector excessOf(NumericVector numbers, VectorArena arena) {
+    int size = numbers.size();
+    long[] high = numbers.high();
+    if (high == null) {
+      return LongVector.constant(0, size);
+    }
     long[] low = numbers.low();
-    return LongVector.generate(
-        numbers.size(), row -> numbers.isNull(row) ? 0 : numbers.high(row) ^ (low[row] >> 63));
+    long[] excess = arena.longs(size);
+    for (int row = 0; row < size; row++) {
+      excess[row] = (high[row] ^ (low[row] >> 63)) & ((numbers.isNull(row) ? 1 : 0) - 1);
+    }
+    return new LongVector(excess, null, size, arena);
+  }
+
+  /** Each row's scale, and the least for a NULL. */
+  private LongVector scalesOf(NumericVector numbers, VectorArena arena) {
+    int size = numbers.size();
+    int least = (int) scales.base();
+    int[] codes = arena.ints(size);
+    for (int row = 0; row < size; row++) {
+      codes[row] = (numbers.scale(row) - least) & ((numbers.isNull(row) ? 1 : 0) - 1);
+    }
+    return LongVector.coded(codes, least, 1, (int) scales.maxCode(), null, size, arena);
   }
 
   @Override
@@ -63,18 +82,14 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
       return false;
     }
     if ((excess.maxCode() != 0 || numbers.high() != null)
-        && !excess.pack(excessOf(numbers), words, scratch)) {
+        && !excess.pack(excessOf(numbers, scratch), words, scratch)) {
       return false;
     }
     ValueGrid own = new ValueGrid();
     includeScales(numbers, own);
     return scales.holds(own)
         && (scales.maxCode() == 0
-            || scales.pack(
-                LongVector.generate(
-                    part.size(), row -> part.isNull(row) ? scales.base() : numbers.scale(row)),
-                words,
-                scratch));
+            || scales.pack(scalesOf(numbers, scratch), words, scratch));
   }
 
   private static void includeScales(NumericVector numbers, ValueGrid grid) {
@@ -126,8 +141,12 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
   private static Vector unpackWide(ColumnParts<PackedNumerics> parts) {
     LongVector low = PackedWholes.unpack(parts.map(PackedNumerics::low), VectorArena.HEAP);
     LongVector excess = PackedWholes.unpack(parts.map(PackedNumerics::excess), VectorArena.HEAP);
+    long[] lows = low.values();
     long[] high = new long[parts.rows()];
-    Arrays.setAll(high, row -> excess.get(row) ^ (low.get(row) >> 63));
-    return new Int128Vector(high, low.values(), low.nulls(), high.length).narrow();
+    excess.copyTo(0, high, 0, high.length);
+    for (int row = 0; row < high.length; row++) {
+      high[row] ^= lows[row] >> 63;
+    }
+    return new Int128Vector(high, lows, low.nulls(), high.length).narrow();
   }
 }

@@ -306,6 +306,13 @@ public final class NumericVector extends Vector {
     }
     int fewest = ScaleRange.EMPTY.fewest();
     int most = 0;
+    if (exceptions == null && nulls() == null) {
+      for (int row = 0, size = size(); row < size; row++) {
+        fewest = Math.min(fewest, scales[row]);
+        most = Math.max(most, scales[row]);
+      }
+      return new ScaleRange(fewest, most);
+    }
     for (int row = 0; row < size(); row++) {
       if (!isNull(row)) {
         fewest = Math.min(fewest, places(row));
@@ -393,7 +400,10 @@ public final class NumericVector extends Vector {
       return 1;
     }
     int most = Math.max(high() == null ? 1 : 2, Math.ceilDiv(scale, PLACES_PER_WORD));
-    for (int row = 0; scales != null && row < size(); row++) {
+    if (exceptions == null) {
+      return Math.max(most, Math.ceilDiv(greatestScale(), PLACES_PER_WORD));
+    }
+    for (int row = 0; row < size(); row++) {
       most = Math.max(most, words(row));
     }
     return most;
@@ -428,11 +438,27 @@ public final class NumericVector extends Vector {
     if (hasOneWordPerRow()) {
       return (long) (size() - nullCount()) * Long.BYTES;
     }
+    if (exceptions == null && greatestScale() <= 2 * PLACES_PER_WORD) {
+      return Long.BYTES * ((long) size() - nullCount() + rowsOfTwoWords());
+    }
     long words = 0;
     for (int row = 0; row < size(); row++) {
       words += isNull(row) ? 0 : words(row);
     }
     return words * Long.BYTES;
+  }
+
+  /** Quotients have one word or two, which no branch could predict. */
+  private int rowsOfTwoWords() {
+    long[] high = high();
+    long[] low = high == null ? null : low();
+    int count = 0;
+    for (int row = 0, size = size(); row < size; row++) {
+      long excess = high == null || low == null ? 0 : high[row] ^ (low[row] >> 63);
+      int second = (int) ((excess | -excess | (PLACES_PER_WORD - scale(row))) >>> 63);
+      count += second & ((isNull(row) ? 1 : 0) - 1);
+    }
+    return count;
   }
 
   /** The bytes of a row beyond those that every row takes in the arrays. */

@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import java.util.Objects;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -32,6 +33,9 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
   /** Sums the multiples of 2^64 in values that do not fit a long, once there has been one. */
   private @Nullable IntegerSumAccumulator upper;
 
+  /** No sum wraps around unless the magnitudes of further terms add up to more than this. */
+  private long headroom = Long.MAX_VALUE;
+
   IntegerSumAccumulator(DataType type) {
     super(2, type.width());
     this.type = type;
@@ -55,8 +59,13 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
       return;
     }
     LongVector wholes = (LongVector) values;
+    boolean mayWrap = !takeHeadroom(wholes);
     if (suitsSubtotals(wholes)) {
       addBySubtotals(wholes, groups);
+      return;
+    }
+    if (!mayWrap && wholes.codes() != null) {
+      addSmallCodes(wholes, groups);
       return;
     }
     long[] longs = wholes.values();
@@ -72,6 +81,39 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
     for (int row = 0; row < rows; row++) {
       long present = (nulls[row] ? 1 : 0) - 1L;
       addTo(sums, groups[row], longs[row] & present, PRESENT & present);
+    }
+  }
+
+  /** Returns whether these terms are sure to make no sum wrap around. */
+  private boolean takeHeadroom(LongVector terms) {
+    int count = terms.size();
+    long largest = Math.max(terms.max(), ~terms.min());
+    boolean fits = largest < headroom / Math.max(count, 1);
+    headroom = fits ? headroom - (largest + 1) * count : 0;
+    return fits;
+  }
+
+  /** Without the test for wrapping around, a row takes half the time. */
+  private void addSmallCodes(LongVector terms, int[] groups) {
+    int[] codes = Objects.requireNonNull(terms.codes());
+    boolean[] nulls = terms.nulls();
+    long base = terms.base();
+    long step = terms.step();
+    long[] sums = cells;
+    int rows = terms.size();
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
+        int at = 2 * groups[row];
+        sums[at] += base + step * codes[row];
+        sums[at + 1] |= PRESENT;
+      }
+      return;
+    }
+    for (int row = 0; row < rows; row++) {
+      int at = 2 * groups[row];
+      long present = (nulls[row] ? 1 : 0) - 1L;
+      sums[at] += (base + step * codes[row]) & present;
+      sums[at + 1] |= PRESENT & present;
     }
   }
 
@@ -121,6 +163,7 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
       return;
     }
     LongVector longs = (LongVector) values;
+    headroom = 0;
     boolean[] nulls = values.nulls();
     int[] codes = longs.codes();
     if (codes != null
@@ -188,7 +231,8 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
     }
   }
 
-  void addValue(long high, long low, int group) {
+  private void addValue(long high, long low, int group) {
+    headroom = 0;
     addTo(cells, group, low);
     if (high != low >> 63) {
       if (upper == null) {
@@ -202,6 +246,7 @@ final class IntegerSumAccumulator extends FixedWidthAccumulator {
 
   @Override
   public void combine(int into, int from) {
+    headroom = 0;
     if (cells[2 * from + 1] != 0) {
       addTo(cells, into, cells[2 * from]);
       cells[2 * into + 1] += cells[2 * from + 1] - PRESENT;

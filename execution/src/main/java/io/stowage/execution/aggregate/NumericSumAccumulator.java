@@ -1,5 +1,8 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.vector.LongVector;
+import java.util.stream.IntStream;
+import java.util.Optional;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
 import io.stowage.columns.vector.UnscaledRegister;
@@ -15,23 +18,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An exact SUM of NUMERICs or integers, which has the largest scale of its terms. The terms of each
- * scale are summed apart, as whole numbers, so adding a row never moves a decimal point. Only
- * exceptional rows, and those of a scale that came too late to get a sum, are added as objects.
+ * An exact SUM of NUMERICs or integers, which has the largest scale of its terms. While all terms
+ * have one scale they are summed as whole numbers. The first of another scale moves all sums to
+ * {@link MixedScaleSums}. Only exceptional rows, and those that might not fit there, are added as
+ * objects.
  */
 final class NumericSumAccumulator extends AggregateAccumulator {
-  private static final int MOST_SCALES = 8;
-
-  /** The sums of all scales add up within 128 bits if their high words are below this. */
-  private static final long HIGH_WORD_LIMIT = Long.MAX_VALUE / (2 * MOST_SCALES);
-
-  private record SumOfScale(int scale, IntegerSumAccumulator sums) {}
+  private static final int NO_SCALE = -1;
 
   private final NumericType type;
-  private final List<SumOfScale> parts = new ArrayList<>();
-  private final @Nullable IntegerSumAccumulator[] byScale =
-      new IntegerSumAccumulator[NumericVector.MAX_INLINE_SCALE + 1];
   private final GroupNumbers others = new GroupNumbers();
+
+  /** The sums at {@link #scale}, until there are {@link #mixed} ones. */
+  private IntegerSumAccumulator uniform = new IntegerSumAccumulator(DataType.BIGINT);
+
+  private int scale = NO_SCALE;
+  private @Nullable MixedScaleSums mixed;
   private int capacity;
   private int widestTerm = 1;
 
@@ -42,75 +44,128 @@ final class NumericSumAccumulator extends AggregateAccumulator {
   @Override
   public void grow(int groups) {
     capacity = Math.max(capacity, groups);
-    parts.forEach(part -> part.sums().grow(groups));
+    if (mixed != null) {
+      mixed.grow(groups);
+    } else if (scale != NO_SCALE) {
+      uniform.grow(groups);
+    }
   }
 
   @Override
   void prefetch(int[] groups, int rows) {
-    if (parts.size() == 1) {
-      parts.getFirst().sums().prefetch(groups, rows);
+    if (mixed != null) {
+      mixed.prefetch(groups, rows);
+    } else {
+      uniform.prefetch(groups, rows);
     }
   }
 
   @Override
   void addRows(Vector values, int[] groups) {
-    if (values.isAllNull()) {
-      return;
-    }
     NumericVector terms = asNumbers(values);
-    IntegerSumAccumulator sums = terms.hasOneScale() ? sumsOf(terms.scale()) : null;
-    widestTerm = Math.max(widestTerm, terms.wordsBound());
-    if (sums != null) {
-      sums.addRows(terms.unscaled(), groups);
+    if (hasNoTerm(terms, 0, terms.size())) {
       return;
     }
-    for (int row = 0; row < terms.size(); row++) {
-      addRow(terms, row, groups[row]);
+    widestTerm = Math.max(widestTerm, terms.wordsBound());
+    if (staysUniform(terms)) {
+      uniform.addRows(terms.unscaled(), groups);
+    } else {
+      addMixed(terms, 0, terms.size(), groups, 0);
     }
   }
 
   @Override
   public void addRange(Vector values, int from, int to, int group) {
-    if (values.isAllNull()) {
+    NumericVector terms = asNumbers(values);
+    if (hasNoTerm(terms, from, to)) {
       return;
     }
-    NumericVector terms = asNumbers(values);
-    IntegerSumAccumulator sums = terms.hasOneScale() ? sumsOf(terms.scale()) : null;
-    if (sums != null) {
+    if (staysUniform(terms)) {
       widestTerm = Math.max(widestTerm, terms.wordsBound());
-      sums.addRange(terms.unscaled(), from, to, group);
+      uniform.addRange(terms.unscaled(), from, to, group);
       return;
     }
     for (int row = from; row < to; row++) {
       widestTerm = Math.max(widestTerm, terms.words(row));
-      addRow(terms, row, group);
     }
+    addMixed(terms, from, to, null, group);
   }
 
   private static NumericVector asNumbers(Vector values) {
     return values instanceof NumericVector numbers ? numbers : NumericVector.of(values, 0);
   }
 
-  private void addRow(NumericVector terms, int row, int group) {
-    if (terms.isNull(row)) {
-      return;
+  /** A vector of only NULLs may have any scale, which must not count. */
+  private static boolean hasNoTerm(Vector terms, int from, int to) {
+    int row = terms.isAllNull() ? to : from;
+    while (row < to && terms.isNull(row)) {
+      row++;
     }
-    IntegerSumAccumulator sums = terms.isExceptional(row) ? null : sumsOf(terms.scale(row));
-    if (sums != null) {
-      sums.addValue(terms.high(row), terms.low(row), group);
-    } else {
-      others.set(group, plus(others.get(group), terms.number(row)));
+    return row == to;
+  }
+
+  private boolean staysUniform(NumericVector terms) {
+    if (mixed != null || !terms.hasOneScale()) {
+      return false;
+    }
+    if (scale == NO_SCALE) {
+      scale = terms.scale();
+      uniform.grow(capacity);
+    }
+    return scale == terms.scale();
+  }
+
+  /** Adds each row to its one of {@code groups}, or without those to {@code onlyGroup}. */
+  private void addMixed(
+      NumericVector terms, int from, int to, int @Nullable [] groups, int onlyGroup) {
+    MixedScaleSums sums = mixed();
+    int common = terms.isAligned() ? terms.greatestScale() : NO_SCALE;
+    LongVector aligned = common == NO_SCALE ? null : terms.alignedAt(common);
+    long[] low = aligned == null ? terms.low() : aligned.values();
+    long[] high = terms.high();
+    for (int row = from; row < to; row++) {
+      int shown = terms.scale(row);
+      int group = groups == null ? onlyGroup : groups[row];
+      if (!terms.isNull(row)
+          && (shown == NumericVector.EXCEPTIONAL
+              || !sums.tryAdd(
+                  group,
+                  high == null ? low[row] >> 63 : high[row],
+                  low[row],
+                  aligned == null ? shown : common,
+                  shown))) {
+        addOther(group, terms.number(row));
+      }
     }
   }
 
-  private @Nullable IntegerSumAccumulator sumsOf(int scale) {
-    if (byScale[scale] == null && parts.size() < MOST_SCALES) {
-      IntegerSumAccumulator sums = new IntegerSumAccumulator(DataType.BIGINT);
-      sums.grow(capacity);
-      byScale[scale] = sums;
-      parts.add(new SumOfScale(scale, sums));
+  private MixedScaleSums mixed() {
+    if (mixed != null) {
+      return mixed;
     }
-    return byScale[scale];
+    MixedScaleSums sums = new MixedScaleSums();
+    sums.grow(capacity);
+    mixed = sums;
+    if (scale != NO_SCALE) {
+      IntegerSumAccumulator former = uniform;
+      uniform = new IntegerSumAccumulator(DataType.BIGINT);
+      Optional<Vector> unscaled = former.sumsOf128Bits(0, capacity, VectorArena.HEAP);
+      if (unscaled.isPresent()) {
+        addMixed(
+            NumericVector.of(unscaled.get(), scale),
+            0,
+            capacity,
+            IntStream.range(0, capacity).toArray(),
+            0);
+      } else {
+        IntStream.range(0, capacity).forEach(group -> addOther(group, former.sumAt(group, scale)));
+      }
+    }
+    return sums;
+  }
+
+  private void addOther(int group, Value term) {
+    others.set(group, plus(others.get(group), term));
   }
 
   /** Skips a NULL. Infinities of both signs make NaN. */
@@ -126,18 +181,24 @@ final class NumericSumAccumulator extends AggregateAccumulator {
 
   @Override
   public void combine(int into, int from) {
-    for (int p = 0; p < parts.size(); p++) {
-      parts.get(p).sums().combine(into, from);
+    if (mixed != null) {
+      if (!mixed.tryCombine(into, from)) {
+        addOther(into, mixed.sumAt(from));
+      }
+    } else if (scale != NO_SCALE) {
+      uniform.combine(into, from);
     }
     if (!others.isEmpty()) {
-      others.set(into, plus(others.get(into), others.get(from)));
+      addOther(into, others.get(from));
     }
   }
 
   @Override
   public void reset(int from, int to) {
-    for (int p = 0; p < parts.size(); p++) {
-      parts.get(p).sums().reset(from, to);
+    if (mixed != null) {
+      mixed.reset(from, to);
+    } else if (scale != NO_SCALE) {
+      uniform.reset(from, to);
     }
     others.reset(from, to);
   }
@@ -163,67 +224,29 @@ final class NumericSumAccumulator extends AggregateAccumulator {
   }
 
   private NumericVector sums(int from, int to, VectorArena arena) {
-    List<NumericVector> ofScales = new ArrayList<>();
-    for (int p = 0; others.isEmpty() && p < parts.size(); p++) {
-      SumOfScale part = parts.get(p);
-      part.sums()
-          .sumsOf128Bits(from, to, arena)
-          .ifPresent(unscaled -> ofScales.add(NumericVector.of(unscaled, part.scale())));
+    if (mixed == null && scale == NO_SCALE) {
+      return (NumericVector) Vector.allNull(type, to - from);
     }
-    boolean inWords = others.isEmpty() && ofScales.size() == parts.size();
-    if (inWords && parts.size() == 1) {
-      return ofScales.getFirst();
+    if (mixed != null && others.isEmpty()) {
+      return mixed.sums(from, to);
+    }
+    Optional<Vector> unscaled =
+        mixed == null ? uniform.sumsOf128Bits(from, to, arena) : Optional.empty();
+    if (unscaled.isPresent()) {
+      return NumericVector.of(unscaled.get(), scale);
     }
     NumericVectorBuilder sums = (NumericVectorBuilder) VectorBuilder.of(type, to - from);
-    UnscaledRegister term = new UnscaledRegister();
     for (int group = from; group < to; group++) {
-      if (inWords && appendSum(ofScales, group - from, term, sums)) {
-        continue;
-      }
-      Value sum = others.get(group);
-      for (SumOfScale part : parts) {
-        sum = plus(sum, part.sums().sumAt(group, part.scale()));
-      }
-      sums.append(sum);
+      sums.append(
+          plus(
+              others.get(group), mixed == null ? uniform.sumAt(group, scale) : mixed.sumAt(group)));
     }
     return sums.build();
   }
 
-  /** Adds a row's terms in 128 bits, at their greatest scale. False if that might overflow. */
-  private static boolean appendSum(
-      List<NumericVector> terms, int row, UnscaledRegister term, NumericVectorBuilder sums) {
-    int scale = -1;
-    for (int p = 0; p < terms.size(); p++) {
-      scale = terms.get(p).isNull(row) ? scale : Math.max(scale, terms.get(p).scale());
-    }
-    if (scale < 0) {
-      sums.appendNull();
-      return true;
-    }
-    long high = 0;
-    long low = 0;
-    for (int p = 0; p < terms.size(); p++) {
-      if (!terms.get(p).isNull(row)) {
-        if (!terms.get(p).loadAt(row, scale, term)
-            || term.high() >= HIGH_WORD_LIMIT
-            || term.high() <= -HIGH_WORD_LIMIT) {
-          return false;
-        }
-        low += term.low();
-        high += term.high() + (Long.compareUnsigned(low, term.low()) < 0 ? 1 : 0);
-      }
-    }
-    sums.append(high, low, scale);
-    return true;
-  }
-
   @Override
   public long bytes() {
-    long bytes = others.bytes();
-    for (SumOfScale part : parts) {
-      bytes += part.sums().bytes();
-    }
-    return bytes;
+    return others.bytes() + uniform.bytes() + (mixed == null ? 0 : mixed.bytes());
   }
 
   @Override

@@ -119,11 +119,9 @@ final class SelectedColumn extends LazyColumn {
     }
     RowSelection present = selection.withoutPadding();
     int count = present.size;
-    long fixed =
-        (long) (count - NullMasks.count(source.nulls(), present.rows, count)) * type.width();
     return source instanceof TextVector text
-        ? fixed + text.totalLength(present.rows, count)
-        : fixed;
+        ? text.weight(present.rows, count, type.width())
+        : (long) (count - NullMasks.count(source.nulls(), present.rows, count)) * type.width();
   }
 
   @Override

@@ -19,6 +19,15 @@ public final class TextVector extends Vector {
   private final TextEntryBuffer entries;
   private final int @Nullable [] codes;
 
+  // Racing readers may each compute the weights, or lose some of the count, which is harmless.
+  private @Nullable Weights weights;
+  private long rowsWeighed;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Weights(int width, byte[] ofRows) {
+    static final byte[] NONE = {};
+  }
+
   public TextVector(
       TextEntryBuffer entries, int @Nullable [] codes, boolean @Nullable [] nulls, int size) {
     this(entries, codes, nulls, size, VectorArena.HEAP);
@@ -102,24 +111,48 @@ public final class TextVector extends Vector {
     return total;
   }
 
-  /** As {@link #totalLength()}, for the first {@code count} of some rows. */
-  long totalLength(int[] rows, int count) {
+  /** The {@link #weight} of the first {@code count} of some rows, in a type of this width. */
+  long weight(int[] rows, int count, int width) {
     boolean[] nulls = nulls();
     if (entries.areEquallyLong()) {
-      return (long) (count - NullMasks.count(nulls, rows, count)) * entries.longest();
+      return (long) (count - NullMasks.count(nulls, rows, count)) * (width + entries.longest());
     }
-    int[] lengths = entries.lengthsOfFew();
     long total = 0;
-    if (codes != null && lengths != null && nulls == null) {
+    byte[] known = shortWeights(count, width);
+    if (known.length > 0) {
       for (int i = 0; i < count; i++) {
-        total += lengths[codes[rows[i]]];
+        total += known[rows[i]] & 0xFF;
       }
       return total;
     }
+    int[] offsets = entries.offsets();
     for (int i = 0; i < count; i++) {
-      total += length(rows[i]) & ((isNull(rows[i]) ? 1 : 0) - 1);
+      int row = rows[i];
+      int entry = entry(row);
+      total += (width + offsets[entry + 1] - offsets[entry]) & ((isNull(row) ? 1 : 0) - 1);
     }
     return total;
+  }
+
+  /**
+   * Each row's weight, once twice as many rows have been weighed as there are, as those of a join's
+   * build side are. It then takes one load from a small array. Empty before, and for long text.
+   */
+  private byte[] shortWeights(int wanted, int width) {
+    Weights known = weights;
+    if (known != null && known.width() == width) {
+      return known.ofRows();
+    }
+    rowsWeighed += wanted;
+    if (rowsWeighed <= 2L * size() || width + entries.longest() > 0xFF) {
+      return Weights.NONE;
+    }
+    byte[] ofRows = new byte[size()];
+    for (int row = 0; row < ofRows.length; row++) {
+      ofRows[row] = (byte) (isNull(row) ? 0 : width + length(row));
+    }
+    weights = new Weights(width, ofRows);
+    return ofRows;
   }
 
   /** An upper bound on {@link #totalLength}, found without reading each row. */

@@ -32,6 +32,27 @@ public final class FingerprintList {
     this.values = values;
   }
 
+  /** Collects fingerprints in any order. */
+  static final class Builder {
+    private int[] values;
+    private int size;
+
+    Builder(long expected) {
+      values = new int[Math.toIntExact(expected)];
+    }
+
+    void add(int fingerprint) {
+      if (size == values.length) {
+        values = Arrays.copyOf(values, size + size / 2 + Long.SIZE);
+      }
+      values[size++] = fingerprint;
+    }
+
+    FingerprintList build() {
+      return of(size == values.length ? values : Arrays.copyOf(values, size));
+    }
+  }
+
   /** Takes over an array in any order. */
   static FingerprintList of(int[] values) {
     if (values.length < 1 << DIGIT_BITS) {

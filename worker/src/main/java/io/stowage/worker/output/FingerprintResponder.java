@@ -1,5 +1,6 @@
 package io.stowage.worker.output;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.hash.RowHashes;
@@ -32,7 +33,7 @@ final class FingerprintResponder {
   private final FingerprintQuery query;
   private final CodingLevel level;
   private final int[] keys;
-  private final int[] keysAndMarker;
+
   private final RowUnpacker keyUnpacker;
   private final RowUnpacker unpacker;
   private final VectorArena arena = VectorArena.reusing();
@@ -44,9 +45,7 @@ final class FingerprintResponder {
     this.query = query;
     this.level = level;
     this.keys = query.keys().stream().mapToInt(Integer::intValue).toArray();
-    this.keysAndMarker =
-        IntStream.concat(Arrays.stream(keys), query.stateMarker().stream()).toArray();
-    this.keyUnpacker = new RowUnpacker(new ColumnSelection(types, keysAndMarker).types());
+    this.keyUnpacker = new RowUnpacker(new ColumnSelection(types, keys).types());
     this.unpacker = new RowUnpacker(types);
   }
 
@@ -59,26 +58,22 @@ final class FingerprintResponder {
   }
 
   private List<byte[]> list(List<OutputBlock> blocks, int limit) {
-    // Single rows fill the array from its start, and states from its end.
-    int[] found =
-        new int[Math.toIntExact(blocks.stream().mapToLong(it -> it.measure().rows()).sum())];
-    int singles = 0;
-    int states = found.length;
+    long rows = blocks.stream().mapToLong(it -> it.measure().rows()).sum();
+    FingerprintList.Builder singles = new FingerprintList.Builder(rows * Math.min(limit, query.range()) / query.range());
+    FingerprintList.Builder states = new FingerprintList.Builder(0);
     for (OutputBlock block : blocks) {
-      Batch rows = readKeys(block);
-      int[] hashes = hashesOf(rows);
+      beginBlock();
+      int[] hashes = listed.take(block, query.keys()).orElseGet(() -> hashesOf(block));
       listed.keep(block, query.keys(), hashes);
-      Vector marker = query.stateMarker().isPresent() ? rows.columns().getLast() : null;
+      Vector marker = markerOf(block);
       for (int row = 0; row < hashes.length; row++) {
         int fingerprint = fingerprint(hashes[row]);
         if (fingerprint < limit) {
-          found[marker == null || marker.isNull(row) ? singles++ : --states] = fingerprint;
+          (marker == null || marker.isNull(row) ? singles : states).add(fingerprint);
         }
       }
     }
-    return List.of(
-        FingerprintList.of(Arrays.copyOf(found, singles)).encode(level),
-        FingerprintList.of(Arrays.copyOfRange(found, states, found.length)).encode(level));
+    return List.of(singles.build().encode(level), states.build().encode(level));
   }
 
   private List<byte[]> select(List<OutputBlock> blocks, IntPredicate isWanted) {
@@ -88,7 +83,7 @@ final class FingerprintResponder {
     DataSize collected = DataSize.ZERO;
     for (OutputBlock block : blocks) {
       beginBlock();
-      int[] hashes = listed.take(block, query.keys()).orElseGet(() -> hashesOf(readKeys(block)));
+      int[] hashes = listed.take(block, query.keys()).orElseGet(() -> hashesOf(block));
       int count = 0;
       for (int row = 0; row < hashes.length; row++) {
         if (isWanted.test(fingerprint(hashes[row]))) {
@@ -134,19 +129,25 @@ final class FingerprintResponder {
     return block;
   }
 
-  /** Returns the keys and the marker. */
-  private Batch readKeys(OutputBlock block) {
-    beginBlock();
-    try (BlockRows all = block.open();
-        BlockRows wanted = all.project(keysAndMarker)) {
-      return wanted.toBatch(keyUnpacker, arena);
-    }
+  private @Nullable Vector markerOf(OutputBlock block) {
+    int[] marker = query.stateMarker().stream().toArray();
+    return marker.length == 0
+        ? null
+        : read(block, marker, new RowUnpacker(List.of(types.get(marker[0])))).column(0);
   }
 
   /** A hash's top bits may have chosen the partition, so this takes the others. */
-  private int[] hashesOf(Batch keysFirst) {
-    RowHashes.fill(keysFirst.project(IntStream.range(0, keys.length).toArray()), wholeHashes);
-    return IntArrays.lowHalves(wholeHashes, keysFirst.rows(), VectorArena.HEAP);
+  private int[] hashesOf(OutputBlock block) {
+    Batch rows = read(block, keys, keyUnpacker);
+    RowHashes.fill(rows, wholeHashes);
+    return IntArrays.lowHalves(wholeHashes, rows.rows(), VectorArena.HEAP);
+  }
+
+  private Batch read(OutputBlock block, int[] positions, RowUnpacker ofThose) {
+    try (BlockRows all = block.open();
+        BlockRows wanted = all.project(positions)) {
+      return wanted.toBatch(ofThose, arena);
+    }
   }
 
   @SuppressWarnings("ThreadPriorityCheck")

@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Keeps the hashes of a block's keys from the query that lists their fingerprints to the one that
+ * Keeps the hashes of a block's keys from the query that samples their fingerprints to the one that
  * asks for some rows. No budget counts them, so they are kept only for rows that are in memory, and
  * the collector may take them. Safe for many threads.
  */

@@ -58,12 +58,15 @@ final class DenseJoinKeyIndex implements JoinKeyIndex {
     LongVector keys = (LongVector) batch.column(0);
     int rows = batch.rows();
     findSlots(keys, ids);
-    for (int row = 0; row < rows; row++) {
-      ids[row] = slots[ids[row]] - 1;
-    }
     boolean[] nulls = keys.nulls();
-    for (int row = 0; nulls != null && row < rows; row++) {
-      ids[row] |= nulls[row] ? ABSENT : 0;
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
+        ids[row] = slots[ids[row]] - 1;
+      }
+      return;
+    }
+    for (int row = 0; row < rows; row++) {
+      ids[row] = (slots[ids[row]] - 1) | -(nulls[row] ? 1 : 0);
     }
   }
 

@@ -35,12 +35,17 @@ final class JoinBuildLoader implements BatchOperator {
   /** Reads the batches of a {@link JoinInputProjection}. */
   JoinBuildLoader(Join join, JoinSide side, BatchOperator input, MemoryReservation memory) {
     this.join = join;
-    this.needsUnmatchable = join.kind().keepsUnmatched(side);
+    this.needsUnmatchable = keepsUnmatchable(join, side);
     this.keysOnly =
         join.kind().isFilter() && side == JoinSide.RIGHT && join.residual().conjuncts().isEmpty();
     this.input = input;
     this.memory = memory;
     this.searchBytesPerRow = JoinSearchIndex.bytesPerRow(join, input.columns());
+  }
+
+  /** Whether the table gets the rows that can match nothing because a key is NULL. */
+  static boolean keepsUnmatchable(Join join, JoinSide side) {
+    return join.kind().keepsUnmatched(side);
   }
 
   /**

@@ -25,7 +25,7 @@ final class JoinOutputProducer {
   private final UnpairedRowOutputMode unpairedBuildRows;
   private final JoinMatchCandidates candidates = new JoinMatchCandidates();
   private final JoinRowPairs pairs = new JoinRowPairs();
-  private final int[] scratch = new int[Batch.TARGET_ROWS + Byte.SIZE];
+  private int[] scratch = new int[0];
 
   private Batch probe = Batch.of(0);
   private boolean[] probeMatched = new boolean[0];
@@ -34,6 +34,7 @@ final class JoinOutputProducer {
 
   private Batch build = Batch.of(0);
   private boolean[] buildMatched = new boolean[0];
+  private boolean buildMayHaveNullKeys;
   private int buildRow;
   private int buildEnd;
 
@@ -61,6 +62,7 @@ final class JoinOutputProducer {
   /** Candidates will be among the rows from {@code from} up to {@code to}. */
   void setBuild(Batch rows, int from, int to) {
     build = rows;
+    buildMayHaveNullKeys = true;
     buildMatched = new boolean[unpairedBuildRows == UnpairedRowOutputMode.NONE ? 0 : to];
     buildRow = from;
     buildEnd = to;
@@ -72,6 +74,7 @@ final class JoinOutputProducer {
   /** Candidates will be among the rows of a table that a {@link JoinBuildLoader} made. */
   void setBuild(JoinHashTable table) {
     setBuild(table.rows(), 0, table.rows().rows());
+    buildMayHaveNullKeys = JoinBuildLoader.keepsUnmatchable(roles.join(), roles.build());
     if (search != null) {
       search.use(table.searchIndex());
     }
@@ -83,7 +86,9 @@ final class JoinOutputProducer {
   }
 
   void setProbe(Batch rows, int from, int to) {
-    candidates.removeUnmatchable(JoinInputProjection.unmatchable(roles.join(), rows), from, to);
+    if (buildMayHaveNullKeys) {
+      candidates.removeUnmatchable(JoinInputProjection.unmatchable(roles.join(), rows), from, to);
+    }
     if (probeMatched.length < to) {
       probeMatched = new boolean[rows.rows()];
     }
@@ -113,6 +118,7 @@ final class JoinOutputProducer {
         continue;
       }
       int from = pairs.row;
+      reserveScratch();
       if (roles.returnsPairs() || residual != null) {
         matchPairs();
       } else {
@@ -142,6 +148,7 @@ final class JoinOutputProducer {
   @Nullable Batch nextOfBuildBefore(int end) {
     while (unpairedBuildRows != UnpairedRowOutputMode.NONE && buildRow < end) {
       int from = buildRow;
+      reserveScratch();
       buildRow = Math.min(end, from + Batch.TARGET_ROWS);
       int count = unpairedBuildRows.choose(buildMatched, from, buildRow, scratch);
       if (count > 0) {
@@ -174,6 +181,11 @@ final class JoinOutputProducer {
     }
     pairs.fill(candidates, probeEnd, keepsUnmatched);
     return pairs.size == 0 ? null : pairs.rows(probe, build, keepsUnmatched).project(output);
+  }
+
+  /** Most joins never need it, and one with a sorted probe side makes many producers. */
+  private void reserveScratch() {
+    scratch = scratch.length > 0 ? scratch : new int[Batch.TARGET_ROWS + Byte.SIZE];
   }
 
   private void matchPairs() {

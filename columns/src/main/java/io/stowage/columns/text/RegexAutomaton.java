@@ -97,7 +97,7 @@ final class RegexAutomaton {
     int found = -1;
     int at = start;
     for (int read = 1; ; read++) {
-      if (read % CHARACTERS_PER_CHECK == 0) {
+      if ((read & (CHARACTERS_PER_CHECK - 1)) == 0) {
         RowSizeAndCancellationGuard.checkCancelled();
       }
       int step = direction;
@@ -135,6 +135,17 @@ final class RegexAutomaton {
       }
       at += step;
     }
+  }
+
+  /** False if one character shows that no match begins at a position. It must read forwards. */
+  boolean mayMatchFrom(Utf8Slice text, int at) {
+    if (at < text.to && text.bytes[at] < 0) {
+      return true;
+    }
+    int state = startState(at == text.from ? Neighbour.NONE : neighbourOf(text.bytes[at - 1]));
+    int type = at == text.to ? classStarts.length : asciiClasses[text.bytes[at]];
+    int move = table[state + type];
+    return (move == UNKNOWN ? learn(state, type) : move) != 2 * DEAD;
   }
 
   private static int codePoint(byte[] bytes, int lead, int length) {

@@ -16,7 +16,25 @@ final class EntropyEncoder {
   /** For small counts, the count times its logarithm to the base two. */
   private static final float[] COUNT_TIMES_LOG = new float[Batch.TARGET_ROWS + 1];
 
+  /** For each precision, the symbol that includes each one of the greatest precision. */
+  private static final char[][] COARSE_SYMBOLS =
+      new char[EntropyBins.MAX_PRECISION + 1][EntropyBins.symbols(EntropyBins.MAX_PRECISION)];
+
+  /** A state that may take a symbol, times its frequency's, has the exact quotient from this bit on. */
+  private static final int RECIPROCAL_BITS = Integer.SIZE + EntropyBins.LOG_TOTAL;
+
+  private static final long[] RECIPROCALS = new long[EntropyBins.TOTAL + 1];
+
   static {
+    for (int precision = 0; precision < COARSE_SYMBOLS.length; precision++) {
+      for (int fine = 1; fine < COARSE_SYMBOLS[precision].length; fine++) {
+        int least = EntropyBins.leastOf(fine, EntropyBins.MAX_PRECISION);
+        COARSE_SYMBOLS[precision][fine] = (char) EntropyBins.symbolOf(least, precision);
+      }
+    }
+    for (int frequency = 1; frequency < RECIPROCALS.length; frequency++) {
+      RECIPROCALS[frequency] = Math.ceilDiv(1L << RECIPROCAL_BITS, frequency);
+    }
     for (int count = 1; count < COUNT_TIMES_LOG.length; count++) {
       COUNT_TIMES_LOG[count] = timesLog(count);
     }
@@ -39,6 +57,7 @@ final class EntropyEncoder {
   private final int[] fineCounts;
   private int usedCount;
   private int precision;
+  private int[] chosenCounts = {};
   private double bits = Double.MAX_VALUE;
 
   private EntropyEncoder(
@@ -118,6 +137,7 @@ final class EntropyEncoder {
       if (expected < bits) {
         bits = expected;
         precision = tried;
+        chosenCounts = counts;
       }
     }
   }
@@ -131,9 +151,7 @@ final class EntropyEncoder {
   }
 
   private static int coarsen(int fine, int precision) {
-    return fine == EntropyBins.REPEAT
-        ? fine
-        : EntropyBins.symbolOf(EntropyBins.leastOf(fine, EntropyBins.MAX_PRECISION), precision);
+    return COARSE_SYMBOLS[precision][fine];
   }
 
   private static float countTimesLog(int count) {
@@ -147,7 +165,7 @@ final class EntropyEncoder {
 
   /** Writes the codes. The encoder cannot be used afterwards. */
   void write(PageOutput out) {
-    int[] roots = countsAt(precision);
+    int[] roots = chosenCounts;
     Arrays.setAll(roots, symbol -> EntropyBins.rootOf(roots[symbol]));
     transform.write(out);
     out.writeByte(precision);
@@ -201,12 +219,10 @@ final class EntropyEncoder {
       int full = (int) ((((long) frequency << (32 - EntropyBins.LOG_TOTAL)) - 1 - state) >> 63);
       BitPacker.store(bytes, at - Long.BYTES, state << 48);
       at -= Short.BYTES & full;
-      int kept = (int) (state >>> (Short.SIZE & full));
-      int quotient = Integer.divideUnsigned(kept, frequency);
+      long kept = state >>> (Short.SIZE & full);
+      long quotient = kept * RECIPROCALS[frequency] >>> RECIPROCAL_BITS;
       state = other;
-      other =
-          Integer.toUnsignedLong(
-              kept + quotient * (EntropyBins.TOTAL - frequency) + (share >>> Short.SIZE));
+      other = kept + (share >>> Short.SIZE) + quotient * (EntropyBins.TOTAL - frequency);
     }
     at -= Long.BYTES;
     BitPacker.store(bytes, at, other | state << Integer.SIZE);

@@ -20,7 +20,9 @@ final class EntropyEncoder {
   private static final char[][] COARSE_SYMBOLS =
       new char[EntropyBins.MAX_PRECISION + 1][EntropyBins.symbols(EntropyBins.MAX_PRECISION)];
 
-  /** A state that may take a symbol, times its frequency's, has the exact quotient from this bit on. */
+  /**
+   * A state that may take a symbol, times its frequency's, has the exact quotient from this bit on.
+   */
   private static final int RECIPROCAL_BITS = Integer.SIZE + EntropyBins.LOG_TOTAL;
 
   private static final long[] RECIPROCALS = new long[EntropyBins.TOTAL + 1];
@@ -220,7 +222,7 @@ final class EntropyEncoder {
       BitPacker.store(bytes, at - Long.BYTES, state << 48);
       at -= Short.BYTES & full;
       long kept = state >>> (Short.SIZE & full);
-      long quotient = kept * RECIPROCALS[frequency] >>> RECIPROCAL_BITS;
+      long quotient = (kept * RECIPROCALS[frequency]) >>> RECIPROCAL_BITS;
       state = other;
       other = kept + (share >>> Short.SIZE) + quotient * (EntropyBins.TOTAL - frequency);
     }

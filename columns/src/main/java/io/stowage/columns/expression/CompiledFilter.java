@@ -12,11 +12,6 @@ public final class CompiledFilter {
   private final ExpressionBatchSizer budget = new ExpressionBatchSizer();
   private int[] scratch = new int[0];
 
-  /**
-   * The rows that have passed. They are kept apart, since an evaluation may be abandoned halfway.
-   */
-  private int[] passed = new int[0];
-
   private CompiledFilter(Expr predicate, List<Column> inputs) {
     condition =
         new ExpressionCompiler(List.of(predicate), inputs, budget).condition(predicate, true);
@@ -36,19 +31,6 @@ public final class CompiledFilter {
     return select(input, SelectionVectors.all(input.rows()), input.rows(), rows);
   }
 
-  /**
-   * Narrows a selection in place to the rows that pass, and returns their number. The selection
-   * must be ascending and not empty.
-   */
-  public int narrow(Batch input, int[] rows, int count) {
-    if (passed.length < count + Byte.SIZE) {
-      passed = new int[count + count / 4 + Byte.SIZE];
-    }
-    int kept = select(input, rows, count, passed);
-    System.arraycopy(passed, 0, rows, 0, kept);
-    return kept;
-  }
-
   /** Returns the rows that pass, without copying them yet. */
   public Batch apply(Batch input) {
     if (scratch.length < input.rows() + Byte.SIZE) {
@@ -61,7 +43,8 @@ public final class CompiledFilter {
   /** How many rows of the selection have been evaluated, and how many of them passed. */
   private record Progress(int tried, int kept) {}
 
-  private int select(Batch input, int[] rows, int count, int[] kept) {
+  /** Likewise among some rows, which must be ascending, and be in another array. */
+  public int select(Batch input, int[] rows, int count, int[] kept) {
     Progress progress = new Progress(0, 0);
     while (progress.tried() < count) {
       Progress before = progress;

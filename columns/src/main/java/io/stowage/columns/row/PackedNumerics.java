@@ -8,7 +8,6 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.ScaleRange;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -88,8 +87,7 @@ record PackedNumerics(PackedWholes low, PackedWholes excess, PackedWholes scales
     ValueGrid own = new ValueGrid();
     includeScales(numbers, own);
     return scales.holds(own)
-        && (scales.maxCode() == 0
-            || scales.pack(scalesOf(numbers, scratch), words, scratch));
+        && (scales.maxCode() == 0 || scales.pack(scalesOf(numbers, scratch), words, scratch));
   }
 
   private static void includeScales(NumericVector numbers, ValueGrid grid) {

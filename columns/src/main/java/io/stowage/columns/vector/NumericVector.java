@@ -454,7 +454,7 @@ public final class NumericVector extends Vector {
     long[] low = high == null ? null : low();
     int count = 0;
     for (int row = 0, size = size(); row < size; row++) {
-      long excess = high == null || low == null ? 0 : high[row] ^ (low[row] >> 63);
+      long excess = (high == null || low == null) ? 0 : high[row] ^ (low[row] >> 63);
       int second = (int) ((excess | -excess | (PLACES_PER_WORD - scale(row))) >>> 63);
       count += second & ((isNull(row) ? 1 : 0) - 1);
     }

@@ -62,8 +62,10 @@ final class ExpressionMemoryLimitsTest {
         Arrays.stream(rows)
             .filter(row -> LENGTHS.values()[row] > 2 && LENGTHS.values()[row] < 1_001_020)
             .toArray();
-    int count = CompiledFilter.compile(predicate, List.of(N)).narrow(INPUT, rows, rows.length);
-    assertThat(Arrays.copyOf(rows, count)).isEqualTo(expected);
+    int[] passed = new int[INPUT.rows() + Byte.SIZE];
+    int count =
+        CompiledFilter.compile(predicate, List.of(N)).select(INPUT, rows, rows.length, passed);
+    assertThat(Arrays.copyOf(passed, count)).isEqualTo(expected);
   }
 
   @Test

@@ -1,12 +1,10 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.hash.RowHashes;
-import io.stowage.columns.vector.CodeFrame;
-import io.stowage.columns.vector.Vector;
-import io.stowage.columns.compare.KeyEquality;
-import io.stowage.model.expr.SortKey;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.CodeFrame;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -195,10 +193,12 @@ public final class FoldOperator extends SingleInputOperator {
       large += isSmall ? 0 : 1;
     }
     Batch rows =
-        results.project(IntStream.range(0, keys.length).toArray()).beside(
-            Batch.of(
-                count,
-                large == 0 ? Vector.allNull(DataType.BIGINT, count) : ofLarge(repeats, count)));
+        results
+            .project(IntStream.range(0, keys.length).toArray())
+            .beside(
+                Batch.of(
+                    count,
+                    large == 0 ? Vector.allNull(DataType.BIGINT, count) : ofLarge(repeats, count)));
     if (size == count) {
       return rows.project(positions);
     }

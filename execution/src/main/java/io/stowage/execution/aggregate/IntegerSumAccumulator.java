@@ -1,6 +1,5 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Objects;
 import io.stowage.columns.compare.NumericOrder;
 import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
@@ -12,6 +11,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

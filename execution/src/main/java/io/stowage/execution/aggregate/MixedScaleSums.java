@@ -1,17 +1,18 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.model.type.Value;
-import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.NumericVector;
-import io.stowage.execution.hash.CachePrefetcher;
 import io.stowage.columns.vector.UnscaledRegister;
-import java.util.stream.IntStream;
+import io.stowage.execution.hash.CachePrefetcher;
+import io.stowage.model.type.Value;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+
 /**
- * Sums of NUMERICs of several scales, such as quotients. A group's sum has 128 bits, and its decimal
- * point moves when a term has more places. All of its state lies together, so a row misses the cache
- * at most once.
+ * Sums of NUMERICs of several scales, such as quotients. A group's sum has 128 bits, and its
+ * decimal point moves when a term has more places. All of its state lies together, so a row misses
+ * the cache at most once.
  */
 final class MixedScaleSums {
   /** The low bits, the high bits and the scales, which are zero for a group without terms. */
@@ -69,7 +70,7 @@ final class MixedScaleSums {
         (ownHigh * ownFactor + Math.unsignedMultiplyHigh(ownLow, ownFactor))
             + (high * termFactor + Math.unsignedMultiplyHigh(low, termFactor))
             + carry;
-    cells[at + 2] = PRESENT | Math.max(shownScale(group), shown) << Byte.SIZE | common;
+    cells[at + 2] = PRESENT | (Math.max(shownScale(group), shown) << Byte.SIZE) | common;
     return true;
   }
 
@@ -125,6 +126,6 @@ final class MixedScaleSums {
   }
 
   private int shownScale(int group) {
-    return (int) cells[CELLS * group + 2] >> Byte.SIZE & SCALE_MASK;
+    return ((int) cells[CELLS * group + 2] >> Byte.SIZE) & SCALE_MASK;
   }
 }

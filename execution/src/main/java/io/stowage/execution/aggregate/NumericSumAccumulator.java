@@ -1,11 +1,8 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.LongVector;
-import java.util.stream.IntStream;
-import java.util.Optional;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.NumericVectorBuilder;
-import io.stowage.columns.vector.UnscaledRegister;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.columns.vector.VectorBuilder;
@@ -13,8 +10,8 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.NumericType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -119,8 +119,8 @@ public final class RuntimeJoinFilter {
     }
 
     @Override
-    public int narrow(Batch page, int[] rows, int tried) {
-      int count = keys.select(mapping.apply(page.column(0)), rows, tried, rows);
+    public int narrow(Batch page, int[] rows, int tried, int[] passed) {
+      int count = keys.select(mapping.apply(page.column(0)), rows, tried, passed);
       rowsTried += tried;
       rowsPassed += count;
       return count;

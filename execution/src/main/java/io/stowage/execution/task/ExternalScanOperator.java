@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
@@ -16,7 +17,6 @@ import io.stowage.storage.read.PushdownPredicate;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,13 +68,15 @@ final class ExternalScanOperator implements BatchOperator {
       if (predicates.isEmpty() || !filtersRows) {
         return batch;
       }
-      int[] rows = IntStream.range(0, batch.rows()).toArray();
-      int count = rows.length;
+      int[] rows = SelectionVectors.all(batch.rows());
+      int count = batch.rows();
       for (int i = 0; i < predicates.size() && count > 0; i++) {
         int[] inputs = predicates.get(i).inputs().stream().mapToInt(columns::indexOf).toArray();
-        count = predicates.get(i).narrow(batch.project(inputs), rows, count);
+        int[] passed = batch.arena().ints(batch.rows() + Byte.SIZE);
+        count = predicates.get(i).narrow(batch.project(inputs), rows, count, passed);
+        rows = passed;
       }
-      return count == rows.length ? batch : batch.select(rows, count);
+      return count == batch.rows() ? batch : batch.select(rows, count);
     }
   }
 

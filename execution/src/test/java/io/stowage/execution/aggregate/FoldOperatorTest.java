@@ -1,21 +1,23 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.BatchOperator;
-import io.stowage.model.plan.Fold;
-import io.stowage.model.type.DataType;
-import io.stowage.model.expr.Column;
-import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.execution.sample.TestRowSet;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.stowage.execution.sample.TestTaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Fold;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
 class FoldOperatorTest {
   private static final int ROWS = 300_000;
   private static final int BUSY_FROM = 100_000;
@@ -36,7 +38,8 @@ class FoldOperatorTest {
   void busyKeyIsFoldedDuringAPause() {
     List<Column> columns = List.of(KEY, VALUE, REPEATS);
     Map<List<Long>, Long> expected = new HashMap<>();
-    LongStream.range(0, ROWS).forEach(row -> expected.merge(List.of(key(row), row % 7), 1L, Long::sum));
+    LongStream.range(0, ROWS)
+        .forEach(row -> expected.merge(List.of(key(row), row % 7), 1L, Long::sum));
     Map<List<Long>, Long> found = new HashMap<>();
     List<Long> keys = new ArrayList<>();
 

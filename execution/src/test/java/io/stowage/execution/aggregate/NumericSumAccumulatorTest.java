@@ -1,21 +1,23 @@
 package io.stowage.execution.aggregate;
 
-import java.util.Random;
-import java.util.Collections;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.math.BigInteger;
-import java.math.BigDecimal;
-import net.jqwik.api.Property;
-import net.jqwik.api.ForAll;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NumericVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.type.Value;
 import io.stowage.model.type.NumericType;
-import static org.assertj.core.api.Assertions.assertThat;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
 class NumericSumAccumulatorTest {
   private static final int GROUPS = 5;
   private static final int[] SCALES = {0, 2, 4, 16, 20, 37, 40, 130};
@@ -47,7 +49,8 @@ class NumericSumAccumulatorTest {
         add(expected, 0, expected.set(1, Value.NULL));
       }
       Vector results = sums.results(0, GROUPS);
-      assertThat(IntStream.range(0, GROUPS).mapToObj(g -> text(results.value(g, NumericType.PLAIN))))
+      assertThat(
+              IntStream.range(0, GROUPS).mapToObj(g -> text(results.value(g, NumericType.PLAIN))))
           .isEqualTo(expected.stream().map(NumericSumAccumulatorTest::text).toList());
     }
   }

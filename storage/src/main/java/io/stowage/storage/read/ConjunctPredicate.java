@@ -36,7 +36,7 @@ record ConjunctPredicate(Expr expression, List<Column> inputs, CompiledFilter fi
   }
 
   @Override
-  public int narrow(Batch page, int[] rows, int count) {
-    return filter.narrow(page, rows, count);
+  public int narrow(Batch page, int[] rows, int count, int[] passed) {
+    return filter.select(page, rows, count, passed);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.model.expr.Literal;
@@ -176,8 +177,10 @@ public final class DataFileScanner implements AutoCloseable {
     Batch batch = Batch.of(Math.min(remainingRowsToCount, Batch.TARGET_ROWS));
     remainingRowsToCount -= batch.rows();
     scannedRows += batch.rows();
-    int[] passed = spec.buffers().everyRow(1);
-    return spec.predicates().stream().allMatch(predicate -> predicate.narrow(batch, passed, 1) > 0)
+    int[] only = SelectionVectors.all(1);
+    int[] passed = spec.buffers().selectionBeside(only, 1);
+    return spec.predicates().stream()
+            .allMatch(predicate -> predicate.narrow(batch, only, 1, passed) > 0)
         ? batch
         : null;
   }

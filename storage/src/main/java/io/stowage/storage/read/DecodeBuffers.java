@@ -1,6 +1,5 @@
 package io.stowage.storage.read;
 
-import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.VectorArena;
 
 /** Working arrays that are reused for decoding all the pages of one scan. */
@@ -8,7 +7,7 @@ final class DecodeBuffers {
   private final VectorArena arena = VectorArena.reusing();
   private byte[] bytes = new byte[0];
   private long[] lengths = new long[0];
-  private int[] selection = new int[0];
+  private final int[][] selections = new int[2][0];
 
   /** Lends the arrays of pages that are filtered, and so never leave the scan. */
   VectorArena arena() {
@@ -25,11 +24,14 @@ final class DecodeBuffers {
     return lengths;
   }
 
-  /** Returns a selection of all {@code count} rows, in an array that the caller may change. */
-  int[] everyRow(int count) {
-    // The room beyond the rows lets a bitmap list them in place.
-    selection = selection.length < count + Byte.SIZE ? new int[count + Byte.SIZE] : selection;
-    System.arraycopy(SelectionVectors.all(count), 0, selection, 0, count);
-    return selection;
+  /** An array for a selection among so many rows, other than the one that is being read. */
+  @SuppressWarnings("ReferenceEquality")
+  int[] selectionBeside(int[] other, int rows) {
+    int which = selections[0] == other ? 1 : 0;
+    // The room beyond the rows lets a bitmap list them.
+    if (selections[which].length < rows + Byte.SIZE) {
+      selections[which] = new int[rows + Byte.SIZE];
+    }
+    return selections[which];
   }
 }

@@ -49,14 +49,15 @@ public interface PushdownPredicate {
   boolean allPass(Function<Column, MinMaxStatistics> bounds);
 
   /**
-   * Narrows a selection in place to the rows that pass, and returns their number.
+   * Lists those of some rows that pass, and returns their number.
    *
    * @param page has a column for each of {@link #inputs}. Its arrays may be reused for the next
    *     page.
    * @param rows the first {@code count}, at least one and ascending, have passed the earlier
-   *     predicates
+   *     predicates. They are not changed.
+   * @param passed another array, with room for eight more rows than the page has
    */
-  int narrow(Batch page, int[] rows, int count);
+  int narrow(Batch page, int[] rows, int count, int[] passed);
 
   /** Whether it has one input, and {@link #narrow} passes no row in which that is NULL. */
   boolean dropsNulls();

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.expression.SelectionVectors;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
@@ -117,17 +118,19 @@ final class RowGroupScanner {
 
   private @Nullable Batch filter(VectorArena work, VectorArena output) {
     int rows = pageRows();
-    // Most pages of many scans lose no row, and so need no list of their rows.
-    boolean listed = deleted.countAmong(starts[page], rows) > 0;
-    int[] survivors = spec.buffers().everyRow(listed ? rows : 0);
-    int count = listed ? deleted.selectLive(starts[page], rows, survivors) : rows;
+    int[] survivors = SelectionVectors.all(rows);
+    int count = rows;
+    if (deleted.countAmong(starts[page], rows) > 0) {
+      survivors = spec.buffers().selectionBeside(survivors, rows);
+      count = deleted.selectLive(starts[page], rows, survivors);
+    }
     for (PredicateOrder.Step step : spec.order().forNextPage()) {
       PushdownPredicate predicate = step.predicate();
       if (count > 0 && !predicate.allPass(this::bounds)) {
-        survivors = listed ? survivors : spec.buffers().everyRow(rows);
-        listed = true;
+        int[] candidates = survivors;
         int tried = count;
-        count = predicate.narrow(inputsOf(predicate, work), survivors, count);
+        survivors = spec.buffers().selectionBeside(candidates, rows);
+        count = predicate.narrow(inputsOf(predicate, work), candidates, tried, survivors);
         step.record(tried, count);
         if (predicate.dropsNulls()) {
           forgetNulls(spec.positionOf(predicate.inputs().getFirst()));

@@ -77,7 +77,7 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
   }
 
   @Override
-  public int narrow(Batch page, int[] rows, int count) {
+  public int narrow(Batch page, int[] rows, int count, int[] passed) {
     LongVector values = (LongVector) page.column(0);
     long from = Math.max(least, values.min());
     long to = Math.min(most, values.max());
@@ -87,7 +87,7 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
     int[] codes = values.codes();
     if (codes == null) {
       return withoutNulls(
-          values, rows, keep(misses(values, from, to), values.size(), 0, 0, rows, count));
+          values, passed, keep(misses(values, from, to), values.size(), 0, 0, rows, count, passed));
     }
     long first =
         from == values.base()
@@ -97,7 +97,9 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
     return first > last
         ? 0
         : withoutNulls(
-            values, rows, keep(codes, values.size(), (int) first, (int) last, rows, count));
+            values,
+            passed,
+            keep(codes, values.size(), (int) first, (int) last, rows, count, passed));
   }
 
   /** One for each value outside the range. */
@@ -112,14 +114,15 @@ record WholeRangePredicate(Column column, long least, long most) implements Push
     return misses;
   }
 
-  private static int keep(int[] codes, int size, int first, int last, int[] rows, int count) {
-    if (count == size && rows.length >= size + Byte.SIZE) {
-      return RowBitmap.within(codes, size, first, last - first).list(rows);
+  private static int keep(
+      int[] codes, int size, int first, int last, int[] rows, int count, int[] passed) {
+    if (count == size) {
+      return RowBitmap.within(codes, size, first, last - first).list(passed);
     }
     int kept = 0;
     for (int i = 0; i < count; i++) {
       int row = rows[i];
-      rows[kept] = row;
+      passed[kept] = row;
       kept += ~((codes[row] - first) | (last - codes[row])) >>> 31;
     }
     return kept;

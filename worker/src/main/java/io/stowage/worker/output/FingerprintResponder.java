@@ -1,6 +1,5 @@
 package io.stowage.worker.output;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.codec.CodingLevel;
 import io.stowage.columns.hash.RowHashes;
@@ -15,10 +14,9 @@ import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.link.FingerprintQuery;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntPredicate;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers one {@link FingerprintQuery}. Each can be answered from the rows themselves, and {@link
@@ -59,7 +57,8 @@ final class FingerprintResponder {
 
   private List<byte[]> list(List<OutputBlock> blocks, int limit) {
     long rows = blocks.stream().mapToLong(it -> it.measure().rows()).sum();
-    FingerprintList.Builder singles = new FingerprintList.Builder(rows * Math.min(limit, query.range()) / query.range());
+    FingerprintList.Builder singles =
+        new FingerprintList.Builder(rows * Math.min(limit, query.range()) / query.range());
     FingerprintList.Builder states = new FingerprintList.Builder(0);
     for (OutputBlock block : blocks) {
       beginBlock();

@@ -35,10 +35,30 @@ Eight workers shared four cores, on a machine with a load of about 140. Each cas
 - Round trips were first ignored only under the link's pressure. Small jobs fill a link of 2 Mbit/s without raising that, so its worker was called slow, and `SlowNetworkTest` failed on the repeated tasks.
 - The median of a new worker's first timings of the fixed work once made it slow. Other threads only ever add to that time, so the quickest runs count now.
 
+## Busy is not slow
+On [200 machines](where-the-time-goes.md) workers were called slow 430 times during a load, and 1,670 times once their tasks had a niceness. Their tasks did wait for the processor, but behind our own threads: serving, the compilers, the collector, and the machine's other workers.
+Comparing with the median did not help, since a load is never spread evenly. Speed must say what the machine gives. What we have put on it is the queue, which heartbeats report anyway.
+
+| Who had the processor | How it is excused |
+|---|---|
+| The worker's other threads | The whole process's time counts as obtained, but only that which it got while it had a task |
+| Other workers on the same processors | Each reports an id of its kernel and processor mask, and how much of those it used. The coordinator adds the neighbours' shares. |
+| The worker itself, when its sleeping thread woke late | The delay is reduced by the share that the process used during that sleep |
+
+The first draft excused the process's time over the whole second. By calculation, a starved worker that only serves fetches would then have hidden its trial's waits behind that work, and swung between slow and quick.
+Grouping by the machine's name would have let pinned workers excuse each other. One gap is left: a worker under a quota of its own looks quicker than it is while its neighbours are busy.
+
+## Jobs' complaints
+The list of workers that jobs had failed to use was a verdict of its own, which only the choice of tasks read. So writers still sent their awaited copies to such a worker, and repair still copied from it.
+It is now evidence (`JobComplaints`) for one field of `WorkerHealth`, and an avoided worker lags for everybody. Fewer than half can be avoided.
+
 ## Writes and repair
 Workers learn who lags from the replies to their heartbeats. `CopysetReplication` has one new rule: a copy on its way to a lagging worker does not keep a quick one from being sent its own. So a quick member
-goes first, a spare steps in if no member is quick, and both hold for the copy in another rack. The lagging member still gets its copy, and repair removes the surplus. The rule is applied again every 250 ms, where a spare used to be
+goes first, a spare steps in if no member is quick, and both hold for the copy in another rack. The lagging member still gets its copy, and repair removes the surplus. The rule is applied again every 125 ms, where a spare used to be
 tried after 1.5 s and more. `ReplicationTest` checks it with targets that never answer. Its gain in time was not measured by itself.
 
-The ping before a commit stays, since a holder may have been destroyed since it synced. A holder that has not answered is given up once copying its files at 10 MB/s would have taken no longer than the wait, and after 0.3 s at the least.
+A verdict takes two to five seconds, and a worker with a backlog holds its third copies back, so just then the two members did not race. The writer now judges too: a peer is stalled when a chunk has waited for four times
+the usual delay (`UnansweredChunks`). The third copy then moves to the foreground. That costs no bytes, so it needs no budget. A spare, which does cost bytes, still needs the verdict.
+
+The ping before a commit stays, [but does not wait for a busy holder](publish.md#the-call-to-the-holders). One that has neither answered nor sent its heartbeat is given up once copying its files at 10 MB/s would have taken no longer than the wait, and after 0.3 s at the least.
 That happens once for a commit, and never on a busy link, so it cannot use up the job's retries. Repair copies from quick holders, starts no background copy to a silent worker, and takes another route for an urgent one.

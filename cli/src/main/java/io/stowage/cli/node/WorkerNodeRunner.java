@@ -1,5 +1,6 @@
 package io.stowage.cli.node;
 
+import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.metric.WorkCounter;
@@ -25,6 +26,7 @@ record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
   static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets)
       throws InterruptedException {
     Thread.setDefaultUncaughtExceptionHandler(WorkerNodeRunner::uncaught);
+    ProcessPriorities.enable();
     if (new NodeMemoryBudget(node.memory()).isSmall()) {
       System.getLogger(WorkerNodeRunner.class.getName())
           .log(

@@ -296,7 +296,7 @@ public final class MembershipService implements CoordinatorApi {
         known.coordinators(),
         known.deadWorkers(),
         loadMonitor.healthTracker().silentWorkers(),
-        loadMonitor.healthTracker().slowWorkers());
+        loadMonitor.healthTracker().slowOrAvoidedWorkers());
   }
 
   private static KnownNodes knownNodesOf(ClusterTopology topology) {

@@ -14,15 +14,9 @@ import java.util.Optional;
  * @param cause present unless it is quick
  */
 public record WorkerCondition(String label, Optional<String> cause, double speed) {
-  /**
-   * @param port what it has said since the worker's last heartbeat, if it has been asked
-   * @param unreachable whether jobs leave it out, having failed to use it
-   */
+  /** {@code port} is what it has said since the worker's last heartbeat, if it has been asked. */
   static WorkerCondition of(
-      RegisteredWorker worker,
-      WorkerHealth health,
-      Optional<KnockAnswer> port,
-      boolean unreachable) {
+      RegisteredWorker worker, WorkerHealth health, Optional<KnockAnswer> port) {
     double speed = health.speed().relative();
     Optional<String> silence =
         port.map(WorkerCondition::describe).or(() -> Optional.of("its heartbeats are missing"));
@@ -34,7 +28,7 @@ public record WorkerCondition(String label, Optional<String> cause, double speed
       return new WorkerCondition(isDead ? "dead" : "silent", silence, speed);
     } else if (health.isCordoned()) {
       return new WorkerCondition("cordoned", Optional.of("an operator has cordoned it"), speed);
-    } else if (unreachable) {
+    } else if (health.avoided()) {
       return new WorkerCondition("avoided", Optional.of("jobs have failed to use it"), speed);
     }
     return new WorkerCondition(

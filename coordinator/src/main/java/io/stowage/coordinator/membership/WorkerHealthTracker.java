@@ -1,5 +1,7 @@
 package io.stowage.coordinator.membership;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
 import com.google.common.collect.Comparators;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -47,6 +49,8 @@ final class WorkerHealthTracker {
   private static final Duration LONGEST_SILENCE =
       FailureDetector.TIMEOUT_WHEN_PAUSED.plusSeconds(3);
 
+  private static final long PUNCTUAL_NANOS = CoordinatorApi.HEARTBEAT.plus(TICK).toNanos();
+
   private static final int TICKS_PER_ESTIMATE = 2;
 
   private record Observed(long incarnation, long heardAtTick, CordonState cordon, boolean silent) {}
@@ -56,7 +60,11 @@ final class WorkerHealthTracker {
   /** What the port of each worker has last said since its last heartbeat. */
   private final Map<WorkerId, KnockAnswer> ports = new ConcurrentHashMap<>();
 
-  private final UnreachableWorkerList unreachable = new UnreachableWorkerList();
+  /** By the clock and not in ticks, since a pause of this coordinator makes a heartbeat old too. */
+  private final Map<WorkerId, Long> heardAtNanos = new ConcurrentHashMap<>();
+
+  private volatile Set<WorkerId> avoided = Set.of();
+  private final JobComplaints complaints = new JobComplaints();
   private volatile List<WorkerId> silentAtLastTick = List.of();
   private final WorkerSpeedEstimator speeds = new WorkerSpeedEstimator();
   private final HeartbeatGaps gaps = new HeartbeatGaps();
@@ -66,8 +74,11 @@ final class WorkerHealthTracker {
   synchronized void heard(WorkerId worker, long incarnation, WorkerLoad load) {
     heard(worker, incarnation, load.cordon());
     speeds.heard(worker, incarnation, load);
-    unreachable.heartbeat(worker);
+    complaints.heartbeat(worker);
     ports.remove(worker);
+    if (incarnation == incarnationOf(worker)) {
+      heardAtNanos.put(worker, System.nanoTime());
+    }
   }
 
   private void heard(WorkerId worker, long incarnation, CordonState cordon) {
@@ -94,7 +105,7 @@ final class WorkerHealthTracker {
   synchronized void tick(ClusterTopology topology, Predicate<WorkerId> hasBusyLink) {
     ticks++;
     noteRegistrations(topology);
-    unreachable.retain(topology::serves);
+    complaints.retain(topology::serves);
     if (ticks % TICKS_PER_ESTIMATE == 0) {
       speeds.estimate(topology);
     }
@@ -120,6 +131,11 @@ final class WorkerHealthTracker {
             worker ->
                 System.getLogger(WorkerHealthTracker.class.getName())
                     .log(System.Logger.Level.INFO, "worker " + worker + " has fallen silent"));
+    // If jobs complain of most workers, the fault is more likely theirs or this coordinator's.
+    avoided =
+        complaints.listed(this::incarnationOf).stream()
+            .limit(Math.max(0, serving - 1) / 2)
+            .collect(Collectors.toUnmodifiableSet());
     silentAtLastTick = silent.stream().sorted().toList();
     observed.replaceAll(
         (worker, it) ->
@@ -137,31 +153,43 @@ final class WorkerHealthTracker {
     return silentAtLastTick.stream().filter(worker -> healthOf(worker).silent()).toList();
   }
 
-  List<WorkerId> slowWorkers() {
-    return speeds.slowWorkers();
+  /** Those that lag although they are heard. */
+  List<WorkerId> slowOrAvoidedWorkers() {
+    return Stream.concat(speeds.slowWorkers().stream(), avoided.stream().sorted())
+        .distinct()
+        .toList();
+  }
+
+  boolean isPunctual(WorkerId worker) {
+    Long heardAt = heardAtNanos.get(worker);
+    return heardAt != null && System.nanoTime() - heardAt <= PUNCTUAL_NANOS;
+  }
+
+  private long incarnationOf(WorkerId worker) {
+    Observed known = observed.get(worker);
+    return known == null ? -1 : known.incarnation();
   }
 
   void knocked(WorkerId worker, KnockAnswer answer) {
     ports.put(worker, answer);
   }
 
-  /** The part of health that heartbeats do not show, and that jobs report. */
-  UnreachableWorkerList unreachable() {
-    return unreachable;
+  /** The evidence that heartbeats do not give, and that jobs report. */
+  JobComplaints complaints() {
+    return complaints;
   }
 
   WorkerCondition conditionOf(RegisteredWorker worker) {
     return WorkerCondition.of(
         worker,
         healthOf(worker.id()),
-        Optional.ofNullable(ports.get(worker.id())),
-        unreachable.isListed(worker.id(), worker.incarnation()));
+        Optional.ofNullable(ports.get(worker.id())));
   }
 
   WorkerHealth healthOf(WorkerId worker) {
     Observed known = observed.get(worker);
     return known == null
         ? WorkerHealth.QUICK
-        : new WorkerHealth(known.silent(), known.cordon().kind(), speeds.speedOf(worker));
+        : new WorkerHealth(known.silent(), known.cordon().kind(), avoided.contains(worker), speeds.speedOf(worker));
   }
 }

@@ -76,6 +76,11 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     return health(worker).silent();
   }
 
+  @Override
+  public boolean isPunctual(WorkerId worker) {
+    return health.isPunctual(worker);
+  }
+
   public List<WorkerId> silentWorkers() {
     return health.silentWorkers();
   }
@@ -138,12 +143,12 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   @Override
   public void reportUnreachable(WorkerId worker, long incarnation, long attempt) {
-    health.unreachable().report(worker, incarnation, attempt);
+    health.complaints().report(worker, incarnation, attempt);
   }
 
   @Override
   public List<WorkerId> recentlyUnreachable(ToLongFunction<WorkerId> currentIncarnation) {
-    return health.unreachable().listed(currentIncarnation);
+    return health.complaints().listed(currentIncarnation);
   }
 
   /** The attempts whose files some writer is still copying. */
@@ -154,10 +159,10 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   @Override
   public void reportCutOff(
       WorkerId worker, long incarnation, long attempt, Map<WorkerId, List<WorkerId>> unreached) {
-    health.unreachable().reportCutOff(worker, incarnation, attempt, unreached);
+    health.complaints().reportCutOff(worker, incarnation, attempt, unreached);
   }
 
   void probeUnreachable(WorkerApiProvider workers) {
-    health.unreachable().probe(workers);
+    health.complaints().probe(workers);
   }
 }

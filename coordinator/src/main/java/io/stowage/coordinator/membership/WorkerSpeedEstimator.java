@@ -24,7 +24,8 @@ import java.util.function.ToDoubleFunction;
  *
  * <p>Say that a worker's tasks get 0.2 s of processor time in each second, where the median is 0.8,
  * and that its processor is an ordinary one. Its speed is then 0.25. It is less if its calls are
- * later still.
+ * later still. What other workers took from the same processors counts as given, since it is a
+ * queue of our own making.
  *
  * <p>One thread at a time may change it. Reading never blocks.
  */
@@ -78,6 +79,10 @@ final class WorkerSpeedEstimator {
     double trust;
 
     WorkerPace latest = WorkerPace.UNKNOWN;
+
+    /** The share of its processors that other workers have used. */
+    double neighboursShare;
+
     boolean isCounted;
     long sentBytes;
 
@@ -98,7 +103,7 @@ final class WorkerSpeedEstimator {
     /** The logarithm of the share that its tasks got of the processor time that they wanted. */
     double logShare() {
       return amount() > 0
-          ? Math.log(Math.clamp(latest.obtainedSeconds() / latest.wantedSeconds(), LEAST_SHARE, 1))
+          ? Math.log(Math.clamp(latest.obtainedSeconds() / latest.wantedSeconds() + neighboursShare, LEAST_SHARE, 1))
           : 0;
     }
 
@@ -142,6 +147,7 @@ final class WorkerSpeedEstimator {
   /** Forgets the workers that no longer serve, and judges the others anew. */
   void estimate(ClusterTopology topology) {
     evidence.keySet().removeIf(worker -> !topology.serves(worker));
+    noteNeighbours();
     List<Evidence> quick = evidence.values().stream().filter(it -> !it.slow).toList();
     if (quick.stream().mapToDouble(Evidence::amount).sum() >= LEAST_AMOUNT) {
       typicalLogShare = median(quick, Evidence::logShare, Evidence::amount);
@@ -158,6 +164,17 @@ final class WorkerSpeedEstimator {
     machines.values().forEach(workers -> estimates.addAll(estimateMachine(workers, typical)));
     estimates.sort(Comparator.comparingDouble(Estimate::speed).thenComparing(Estimate::worker));
     publish(estimates);
+  }
+
+  private void noteNeighbours() {
+    Map<Long, Double> used = new HashMap<>();
+    for (Evidence each : evidence.values()) {
+      used.merge(each.latest.processors().id(), each.latest.processors().usedShare(), Double::sum);
+    }
+    for (Evidence each : evidence.values()) {
+      WorkerPace.Processors own = each.latest.processors();
+      each.neighboursShare = own.id() == 0 ? 0 : used.getOrDefault(own.id(), 0.0) - own.usedShare();
+    }
   }
 
   /** As far as a worker has had no work of late, it is taken to fare like its machine. */

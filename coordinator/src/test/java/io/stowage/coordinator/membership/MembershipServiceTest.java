@@ -127,6 +127,22 @@ class MembershipServiceTest {
   }
 
   @Test
+  void aWorkerThatJobsCannotUseLagsForEverybodyButMostNeverDo() {
+    for (WorkerIncarnation member : workers) {
+      a.loadMonitor().reportUnreachable(member.worker(), member.incarnation(), 1);
+      a.loadMonitor().reportUnreachable(member.worker(), member.incarnation(), 2);
+    }
+    tick(1, workers);
+
+    var lagging =
+        workers.stream().map(WorkerIncarnation::worker).filter(a.loadMonitor()::isLagging).toList();
+    assertThat(lagging).isNotEmpty().hasSize((workers.size() - 1) / 2);
+    assertThat(health()).filteredOn("avoided"::equals).hasSameSizeAs(lagging);
+    assertThat(a.heartbeat(workers.getLast(), List.of(), WorkerLoad.IDLE).slowWorkers())
+        .isEqualTo(lagging);
+  }
+
+  @Test
   void aWorkerIsSilentWhileItsHeartbeatIsOverdueAndTheCatalogHearsNothingOfIt() {
     long version = catalog.topology().version();
     tick(1, workers);

@@ -99,6 +99,23 @@ class WorkerSpeedEstimatorTest {
   }
 
   @Test
+  void noAmountOfOurOwnWorkMakesAWorkerSlowButAStrangersDoes() {
+    for (int phase = 0; phase < 50; phase++) {
+      int crowd = random.nextInt(2, WORKERS / 3);
+      pass(5, i -> i < crowd ? sharing(1.0 / crowd) : busy(1));
+      assertThat(estimator.slowWorkers()).as("%d on one core", crowd).isEmpty();
+    }
+
+    pass(5, i -> i < 4 ? sharing(0.2 / 4) : busy(1));
+    assertThat(estimator.slowWorkers()).containsExactlyInAnyOrder(id(0), id(1), id(2), id(3));
+  }
+
+  private WorkerPace sharing(double share) {
+    double used = noisy(share);
+    return new WorkerPace(1, used, 1e-4, 1e-3, 2e-3, new WorkerPace.Processors(7, used));
+  }
+
+  @Test
   void oneBadSecondAndAProcessorOfHalfTheSpeedAreNotSlowness() {
     pass(10, _ -> new WorkerPace(1, 1, 1e-4, 0, 0));
     pass(1, i -> new WorkerPace(1, i == 0 ? 0.01 : 1, i == 2 ? 2e-4 : 1e-4, 0, 0));

@@ -87,6 +87,11 @@ public interface ClusterLoad {
     return false;
   }
 
+  /** Whether the worker's next heartbeat is not yet overdue, so that it ran about a second ago. */
+  default boolean isPunctual(WorkerId worker) {
+    return false;
+  }
+
   /** Whether the worker is to get no new tasks, or has stopped after it had said so. */
   default boolean isCordoned(WorkerId worker) {
     return false;
@@ -101,7 +106,7 @@ public interface ClusterLoad {
     return 1;
   }
 
-  /** Whether the worker is silent, or so slow that nothing should wait for it if another can do. */
+  /** Whether the worker is silent, slow or avoided, so that nothing should wait for it if another can do. */
   default boolean isLagging(WorkerId worker) {
     return isSilent(worker);
   }

@@ -97,6 +97,8 @@ public final class RpcTransport implements AutoCloseable {
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
     ioThreads.forEach(loop -> loops.add((EventLoop) loop));
+    // Started by its first caller, a thread would inherit that one's priority.
+    loops.forEach(loop -> loop.execute(() -> {}));
   }
 
   /**

@@ -112,6 +112,8 @@ public final class MembershipMessageCodec {
         .setReferenceSeconds((float) pace.referenceSeconds())
         .setWakeSeconds((float) pace.wakeSeconds())
         .setRoundTripSeconds((float) pace.roundTripSeconds())
+        .setProcessors(pace.processors().id())
+        .setUsedShare((float) pace.processors().usedShare())
         .build();
   }
 
@@ -121,7 +123,8 @@ public final class MembershipMessageCodec {
         message.getObtainedSeconds(),
         message.getReferenceSeconds(),
         message.getWakeSeconds(),
-        message.getRoundTripSeconds());
+        message.getRoundTripSeconds(),
+ new WorkerPace.Processors(message.getProcessors(), message.getUsedShare()));
   }
 
   public static MembershipProto.FilesAsOf encode(

@@ -1,5 +1,9 @@
 package io.stowage.worker.node;
 
+import java.util.concurrent.CompletableFuture;
+import io.stowage.worker.thread.ThreadPriority;
+import io.stowage.worker.thread.PriorityThreadPool;
+import io.stowage.worker.thread.ProcessClock;
 import io.stowage.protocol.link.PeriodicTask;
 import io.stowage.protocol.link.WorkerPace;
 import io.stowage.worker.scheduler.ProcessorDemand;
@@ -15,8 +19,11 @@ import java.util.concurrent.ThreadLocalRandom;
  * Measures a worker's {@link WorkerPace}. A thread of its own sleeps for random times and notes how
  * late it wakes, which shows a stalling process even while it has no work.
  *
+ * <p>It measures what the machine gives, and not what the worker has put on it. So time that went
+ * to the worker's other threads counts as obtained by its tasks, and makes no waking late.
+ *
  * <p>A worker that is called slow gets no tasks by which it could show that it has recovered. So
- * that thread then computes for a tenth of each second, in their place.
+ * it then computes for a tenth of each second, in their place.
  */
 public final class PaceMeter implements PaceSource {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -35,6 +42,10 @@ public final class PaceMeter implements PaceSource {
   private final StolenTimeMeter stolen = new StolenTimeMeter();
   private final ReferenceWork reference = new ReferenceWork();
   private final PeriodicTask sleeper = new PeriodicTask("pace", this::wake);
+  private final PriorityThreadPool trials =
+      new PriorityThreadPool("pace-trial", ThreadPriority.SHORT_WORK, 0);
+  private final UsageWatch heartbeatUsage = new UsageWatch();
+  private final UsageWatch sleepUsage = new UsageWatch();
   private final Latest wakeDelays = new Latest(30);
   private final Latest roundTrips = new Latest(5);
   private final Latest referenceTimes = new Latest(15);
@@ -56,17 +67,20 @@ public final class PaceMeter implements PaceSource {
 
   @Override
   public synchronized WorkerPace measure(ProcessorDemand.Times tasks) {
-    double wanted = tasks.obtainedNanos() + tasks.deniedNanos();
-    if (wanted > 0) {
-      wanted /= 1 - stolen.shareSinceLastCall();
-    }
+    ProcessorSet processors = ProcessorSet.current();
+    Usage sinceLast = heartbeatUsage.take();
+    double capacity = (double) processors.count() * sinceLast.elapsedNanos();
+    double runnable = tasks.obtainedNanos() + tasks.deniedNanos();
+    double wanted = Math.min(capacity, runnable / (1 - stolen.shareSinceLastCall()));
+    double obtained = Math.max(tasks.obtainedNanos(), Math.min(runnable, tasks.processNanos()));
     WorkerPace pace =
         new WorkerPace(
             (wanted + trialWantedNanos) / 1e9,
-            (tasks.obtainedNanos() + trialObtainedNanos) / 1e9,
+            (obtained + trialObtainedNanos) / 1e9,
             referenceTimes.meanOfLeast(REFERENCES_COUNTED) / 1e9,
             wakeDelays.meanOfLeast(WAKINGS_COUNTED) / 1e9,
-            roundTrips.median() / 1e9);
+            roundTrips.median() / 1e9,
+            new WorkerPace.Processors(processors.id(), sinceLast.shareOf(processors.count())));
     trialWantedNanos = 0;
     trialObtainedNanos = 0;
     wantsTrial = calledSlow && wanted < TRIAL_NANOS;
@@ -84,10 +98,12 @@ public final class PaceMeter implements PaceSource {
   }
 
   private Duration wake() {
-    dueAt.ifPresent(due -> wakeDelays.add(Math.max(0, System.nanoTime() - due)));
+    double unused = 1 - sleepUsage.take().shareOf(Runtime.getRuntime().availableProcessors());
+    dueAt.ifPresent(
+        due -> wakeDelays.add(Math.round(unused * Math.max(0, System.nanoTime() - due))));
     if (wantsTrial) {
       wantsTrial = false;
-      runTrial();
+      CompletableFuture.runAsync(this::runTrial, trials).join();
       isWarm = true;
     }
     if (isWarm) {
@@ -97,19 +113,22 @@ public final class PaceMeter implements PaceSource {
     }
     // A fixed period could fall in step with the stalls.
     long sleep = MEAN_SLEEP_NANOS / 2 + ThreadLocalRandom.current().nextLong(MEAN_SLEEP_NANOS);
+    var _ = sleepUsage.take();
     dueAt = OptionalLong.of(System.nanoTime() + sleep);
     return Duration.ofNanos(sleep);
   }
 
   private void runTrial() {
     long start = System.nanoTime();
+    UsageWatch process = new UsageWatch();
     long obtained = 0;
     while (System.nanoTime() - start < TRIAL_NANOS) {
       obtained += timeReferenceWork();
     }
+    Usage usage = process.take();
     synchronized (this) {
-      trialWantedNanos += System.nanoTime() - start;
-      trialObtainedNanos += obtained;
+      trialWantedNanos += usage.elapsedNanos();
+      trialObtainedNanos += Math.max(obtained, Math.min(usage.elapsedNanos(), usage.usedNanos()));
     }
   }
 
@@ -117,6 +136,26 @@ public final class PaceMeter implements PaceSource {
     long before = THREADS.getCurrentThreadCpuTime();
     reference.run();
     return THREADS.getCurrentThreadCpuTime() - before;
+  }
+
+  /** The processor time that the whole process used in some time. */
+  private record Usage(long usedNanos, long elapsedNanos) {
+    double shareOf(int processors) {
+      return Math.min(1, (double) usedNanos / Math.max(1, processors * elapsedNanos));
+    }
+  }
+
+  private static final class UsageWatch {
+    private long used = ProcessClock.nanos();
+    private long at = System.nanoTime();
+
+    /** The usage since the previous call. */
+    Usage take() {
+      var usage = new Usage(ProcessClock.nanos() - used, System.nanoTime() - at);
+      used += usage.usedNanos();
+      at += usage.elapsedNanos();
+      return usage;
+    }
   }
 
   /** The last few samples of a time. Without any, its figures are zero. */
@@ -152,5 +191,6 @@ public final class PaceMeter implements PaceSource {
   @Override
   public void close() {
     sleeper.close();
+    trials.close();
   }
 }

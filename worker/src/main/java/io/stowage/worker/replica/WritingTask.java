@@ -1,5 +1,6 @@
 package io.stowage.worker.replica;
 
+import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.plan.TableWrite;
@@ -160,7 +161,7 @@ public final class WritingTask {
   synchronized CompletableFuture<ComputeCopiesRequest.OriginalTask> original() {
     if (original == null) {
       Thread.Builder threads = Thread.ofPlatform().name("file-digest").daemon();
-      original = CompletableFuture.supplyAsync(this::describe, threads::start);
+      original = CompletableFuture.supplyAsync(this::describe, work -> ProcessPriorities.start(threads, work));
     }
     return original;
   }

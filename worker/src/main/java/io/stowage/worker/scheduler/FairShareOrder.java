@@ -164,7 +164,7 @@ final class FairShareOrder {
     double behind = 2.0 * MARGIN_NANOS;
     return switch (step) {
       case POOL ->
-          isSystem(job)
+          job.isBackground
               ? SHORT_NANOS + HANDICAP * nanos
               : nanos * usualShare / job.scheduling.share();
       case RISK -> job.isAtRisk ? nanos / HANDICAP : behind + nanos;
@@ -184,7 +184,7 @@ final class FairShareOrder {
     if (job.accounts.isEmpty() || job.accounts.getLast().isForgotten || isAtRisk != job.isAtRisk) {
       SchedulingClass turn = job.scheduling;
       ServiceAccount pool =
-          root.child(isSystem(job) ? job.user : new PoolKey(turn.pool(), turn.share()));
+          root.child(job.isBackground ? job.user : new PoolKey(turn.pool(), turn.share()));
       ServiceAccount risk = pool.child(isAtRisk);
       ServiceAccount user = risk.child(job.user);
       ServiceAccount priority = user.child(turn.urgency().priority());
@@ -192,10 +192,5 @@ final class FairShareOrder {
       job.accounts = List.of(pool, risk, user, priority, priority.child(job.level));
     }
     return job.accounts;
-  }
-
-  private static boolean isSystem(JobShare job) {
-    return job.user.equals(BuiltInUsers.SYSTEM)
-        && !job.scheduling.urgency().equals(SchedulingClass.AWAITED_BACKGROUND.urgency());
   }
 }

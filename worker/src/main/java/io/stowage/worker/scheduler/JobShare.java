@@ -1,5 +1,7 @@
 package io.stowage.worker.scheduler;
 
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.worker.thread.ThreadPriority;
 import io.stowage.model.scheduling.SchedulingClass;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -15,6 +17,9 @@ public final class JobShare {
   final long attempt;
   final boolean isAwaited;
   final SchedulingClass scheduling;
+
+  /** Whether it is the system's own, and no user waits for it. */
+  final boolean isBackground;
 
   /** Is told the processor time of its tasks, in nanoseconds, on their threads. */
   final LongConsumer cpuAccount;
@@ -39,7 +44,7 @@ public final class JobShare {
   boolean hasEndedStage;
 
   /** Zero for a short job, and one more each time that its service has grown eightfold. */
-  int level;
+  volatile int level;
 
   /**
    * Of two jobs that are otherwise equal, an awaited one goes first (partitioning for other
@@ -56,10 +61,20 @@ public final class JobShare {
     this.isAwaited = isAwaited;
     this.user = user;
     this.attempt = attempt;
+    this.isBackground =
+        user.equals(BuiltInUsers.SYSTEM)
+            && !scheduling.urgency().equals(SchedulingClass.AWAITED_BACKGROUND.urgency());
   }
 
   /** A job of the default pool, whose processor time nobody counts. */
   public JobShare(String user, long attempt, boolean isAwaited) {
     this(user, attempt, isAwaited, SchedulingClass.DEFAULT, _ -> {});
+  }
+
+  /** Any thread may ask. It only ever falls. */
+  ThreadPriority priority() {
+    return isBackground || (level > 0 && !isAwaited)
+        ? ThreadPriority.LONG_WORK
+        : ThreadPriority.SHORT_WORK;
   }
 }

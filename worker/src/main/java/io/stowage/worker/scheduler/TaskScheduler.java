@@ -1,5 +1,11 @@
 package io.stowage.worker.scheduler;
 
+import java.util.EnumMap;
+import java.util.concurrent.Executor;
+import java.util.Objects;
+import java.util.Map;
+import io.stowage.worker.thread.ThreadPriority;
+import io.stowage.worker.thread.PriorityThreadPool;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.IdleCoreLender;
@@ -33,7 +39,8 @@ import org.jspecify.annotations.Nullable;
  * while it waits for a disk, a link or a lock. {@link CoreAllocator} makes the decisions. The queue
  * is unbounded, so whoever submits work must limit it.
  *
- * <p>The threads are never interrupted, because that would close files that other tasks are
+ * <p>The kernel prefers all other threads to those of tasks, and short jobs to long ones ({@link
+ * ThreadPriority}). The threads are never interrupted, because that would close files that other tasks are
  * reading.
  */
 public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
@@ -49,7 +56,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   private static final double SHORT_OF_MEMORY = 0.95;
 
   private final int cores;
-  private final ExecutorService threads;
+  private final Map<ThreadPriority, PriorityThreadPool> pools = new EnumMap<>(ThreadPriority.class);
   private final CoreAllocator allocator;
   private final Set<Task<?>> onThreads = new LinkedHashSet<>();
   private final AtomicInteger lentCores = new AtomicInteger();
@@ -68,9 +75,9 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
 
   public TaskScheduler(String name, int cores, MemoryPool memory) {
     this.cores = cores;
-    threads =
-        Executors.newCachedThreadPool(
-            Thread.ofPlatform().name(name + "-", 0).stackSize(STACK_BYTES).daemon().factory());
+    for (ThreadPriority priority : ThreadPriority.values()) {
+      pools.put(priority, new PriorityThreadPool(name, priority, STACK_BYTES));
+    }
     allocator =
         new CoreAllocator(
             cores,
@@ -123,6 +130,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
 
   /** What tasks have wanted and got of the processors since the previous call. */
   public ProcessorDemand.Times takeDemand() {
+    startAll(decide(() -> {})); // A task that runs alone is charged at no other time.
     List<ProcessorDemand.Account> running;
     synchronized (this) {
       running = onThreads.stream().flatMap(task -> task.account.stream()).toList();
@@ -174,7 +182,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     if (count() > 0) {
       LongConsumer account = accountOfThisThread();
       lentCores.incrementAndGet();
-      threads.execute(
+      threads(ThreadPriority.current()).execute(
           () -> {
             try {
               var _ =
@@ -213,7 +221,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     closed = true;
     boolean idle = !ticking && allocator.activeTasks() == 0 && onThreads.isEmpty();
     if (idle) {
-      threads.shutdown();
+      pools.values().forEach(PriorityThreadPool::close);
     }
     return idle;
   }
@@ -235,7 +243,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     hasBacklog = allocator.hasBacklog();
     if (!ticking && allocator.needsTicks()) {
       ticking = true;
-      threads.execute(this::tickWhileNeeded);
+      threads(ThreadPriority.SERVING).execute(this::tickWhileNeeded);
     }
     List<Task<?>> decided = toStart;
     toStart = new ArrayList<>();
@@ -256,16 +264,21 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   }
 
   private void startAll(List<Task<?>> tasks) {
-    tasks.forEach(task -> threads.execute(() -> runFrom(task)));
+    tasks.forEach(task -> threads(task.job.priority()).execute(() -> runFrom(task)));
+  }
+
+  private Executor threads(ThreadPriority priority) {
+    return Objects.requireNonNull(pools.get(priority));
   }
 
   /** A thread whose task has ended takes the next itself, which spares waking another. */
   private void runFrom(Task<?> first) {
     List<Task<?>> next = first.run();
-    while (!next.isEmpty()) {
+    while (!next.isEmpty() && next.getFirst().job.priority() == ThreadPriority.current()) {
       startAll(next.subList(1, next.size()));
       next = next.getFirst().run();
     }
+    startAll(next);
   }
 
   private final class Decisions implements CoreAllocator.Actions {
@@ -281,7 +294,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
 
     @Override
     public void drop(ScheduledTask task) {
-      threads.execute(
+      threads(ThreadPriority.SERVING).execute(
           () -> ((Task<?>) task).result.completeExceptionally(CancellationToken.cancelled()));
     }
   }
@@ -293,6 +306,7 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     private volatile @Nullable Thread thread;
     private Optional<ThreadActivity> activity = Optional.empty();
     private volatile Optional<ProcessorDemand.Account> account = Optional.empty();
+    private ThreadPriority priority = ThreadPriority.SHORT_WORK;
     private boolean evicted;
     private long suspendedNanos;
     private final DiskWaits diskWaits = new DiskWaits();
@@ -345,15 +359,17 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
           result.completeExceptionally(evicted ? e.getSuppressed()[0] : e);
         }
       }
-      account.ifPresent(ProcessorDemand.Account::count);
+      account.ifPresent(ProcessorDemand.Account::end);
       return detach(again);
     }
 
     private void attach() {
+      priority = ThreadPriority.current();
       account = demand.accountOfThisThread();
+      account.ifPresent(ProcessorDemand.Account::begin);
       synchronized (TaskScheduler.this) {
         thread = Thread.currentThread();
-        activity = Optional.of(new ThreadActivity(Thread.currentThread()));
+        activity = Optional.of(new ThreadActivity(Thread.currentThread(), () -> account.filter(ProcessorDemand.Account::isRunnable).isPresent()));
         evicted = false;
         onThreads.add(this);
       }
@@ -373,8 +389,14 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     @Override
     public void check() {
       cancellation.check();
-      if (mustYield && thread == Thread.currentThread()) {
-        giveWay();
+      if (thread == Thread.currentThread()) {
+        if (job.priority() != priority) {
+          priority = job.priority();
+          priority.lowerThisThread();
+        }
+        if (mustYield) {
+          giveWay();
+        }
       }
     }
 

@@ -1,5 +1,6 @@
 package io.stowage.worker.scheduler;
 
+import java.util.function.BooleanSupplier;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
@@ -14,6 +15,7 @@ final class ThreadActivity {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private final Thread thread;
+  private final BooleanSupplier awaitsProcessor;
   private long sampledAt = System.nanoTime();
   private long cpuNanos = -1;
   private long cpuNanosAtStallCheck = -1;
@@ -28,14 +30,15 @@ final class ThreadActivity {
     }
   }
 
-  ThreadActivity(Thread thread) {
+  ThreadActivity(Thread thread, BooleanSupplier awaitsProcessor) {
+    this.awaitsProcessor = awaitsProcessor;
     this.thread = thread;
   }
 
   /**
    * Whether the thread has computed for under half of the time since the previous call, and is now
    * in a system call or at a lock. The second condition leaves out threads that only lost time to
-   * the garbage collector, or to other processes.
+   * the garbage collector, or to other threads, even if that was within a system call.
    */
   boolean isBlocked(long now) {
     if (thread.isVirtual()) {
@@ -49,7 +52,9 @@ final class ThreadActivity {
       return false;
     }
     ThreadInfo info = THREADS.getThreadInfo(thread.threadId());
-    return info != null && (info.isInNative() || info.getThreadState() != Thread.State.RUNNABLE);
+    return info != null
+        && (info.isInNative() || info.getThreadState() != Thread.State.RUNNABLE)
+        && !awaitsProcessor.getAsBoolean();
   }
 
   /** Whether the thread has not computed at all since the previous call, as when its disk hangs. */

@@ -2,6 +2,7 @@ package io.stowage.worker.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.worker.thread.ThreadPriority;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
 import java.io.IOException;
@@ -37,6 +38,33 @@ class TaskSchedulerTest {
 
   private CompletableFuture<Integer> small() {
     return scheduler.submit(job("bob"), cancellation, _ -> 42);
+  }
+
+  @Test
+  void aTaskSinksWhenItsJobTurnsLongAndTakesNoOtherWithIt() {
+    CompletableFuture<ThreadPriority> queuedBehind = new CompletableFuture<>();
+    CompletableFuture<ThreadPriority> first =
+        scheduler.submit(
+            job("ann"),
+            cancellation,
+            checkpoint -> {
+              ThreadPriority atStart = ThreadPriority.current();
+              while (ThreadPriority.current() != ThreadPriority.LONG_WORK) {
+                var _ = scheduler.takeDemand();
+                checkpoint.check();
+              }
+              var _ = priorityOfSmall().thenAccept(queuedBehind::complete);
+              return atStart;
+            });
+
+    assertThat(List.of(first, queuedBehind))
+        .allSatisfy(
+            it -> assertThat(it).succeedsWithin(PATIENCE).isEqualTo(ThreadPriority.SHORT_WORK));
+    assertThat(priorityOfSmall()).succeedsWithin(PATIENCE).isEqualTo(ThreadPriority.SHORT_WORK);
+  }
+
+  private CompletableFuture<ThreadPriority> priorityOfSmall() {
+    return scheduler.submit(job("bob"), cancellation, _ -> ThreadPriority.current());
   }
 
   @Test

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * Remembers workers that send heartbeats, but that jobs have failed to reach.
+ * The evidence by which {@link WorkerHealthTracker} calls a worker avoided: it sends heartbeats, but jobs have failed to use it.
  *
  * <p>Say that the link between workers A and B is cut, while both still reach the coordinators.
  * Neither is declared dead, so every job would wait six seconds for B and then repeat B's work.
@@ -33,7 +33,7 @@ import java.util.function.ToLongFunction;
  * <p>Time is counted in the worker's own heartbeats. A worker that has restarted starts afresh.
  * Safe for many threads.
  */
-final class UnreachableWorkerList {
+final class JobComplaints {
   static final int FIRST_HEARTBEATS = 60;
   private static final int MOST_HEARTBEATS = 16 * FIRST_HEARTBEATS;
 
@@ -140,11 +140,6 @@ final class UnreachableWorkerList {
     } else {
       suspicions.remove(worker);
     }
-  }
-
-  synchronized boolean isListed(WorkerId worker, long incarnation) {
-    Suspicion suspicion = suspicions.get(worker);
-    return suspicion != null && suspicion.incarnation == incarnation && suspicion.isListed();
   }
 
   /** The listed workers, starting with those that the most attempts gave up. */

@@ -12,12 +12,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class UnreachableWorkerListTest {
+class JobComplaintsTest {
   private static final WorkerId A = new WorkerId("a");
   private static final WorkerId B = new WorkerId("b");
   private static final long INCARNATION = 7;
 
-  private final UnreachableWorkerList list = new UnreachableWorkerList();
+  private final JobComplaints list = new JobComplaints();
   private long attempts;
 
   @Test
@@ -44,7 +44,7 @@ class UnreachableWorkerListTest {
     giveUp(A, 2);
     assertThat(heartbeatsUntilTriedAgain()).isEqualTo(120);
 
-    for (int i = 0; i < UnreachableWorkerList.FIRST_HEARTBEATS; i++) {
+    for (int i = 0; i < JobComplaints.FIRST_HEARTBEATS; i++) {
       list.heartbeat(A);
     }
     giveUp(A, 2);
@@ -62,11 +62,11 @@ class UnreachableWorkerListTest {
     cutOff();
     probe(10, false);
     assertThat(listed()).containsExactly(A);
-    probe(UnreachableWorkerList.FIRST_PROBES, true);
+    probe(JobComplaints.FIRST_PROBES, true);
     assertThat(listed()).isEmpty();
 
     cutOff();
-    probe(4 * UnreachableWorkerList.FIRST_PROBES - 1, true);
+    probe(4 * JobComplaints.FIRST_PROBES - 1, true);
     assertThat(listed()).containsExactly(A);
     probe(1, true);
     assertThat(listed()).isEmpty();

@@ -48,6 +48,14 @@ division of a shared link between windows was stable, so a worker that had falle
 The constant increase makes windows converge to equal shares, as in TCP. Replacing a silent connection should have cut the backoff short,
 since a new one does not inherit it. It gained nothing there, and on links of 2 Mbit/s it sent 238 of 581 requests again, so it was removed.
 
+### A busy peer is not a full link
+On 130 machines of one core at 100 Mbit/s, pushed to 55,000 jobs an hour, small jobs spent half of their time on inputs and copies, and some waited 12 to 15 s for 3 MB. Yet the links were 42% full, and TCP's round trips took 7 to 40 ms.
+On a link that may be slow, a window counted a request's whole time, with the peer's queue, coding and sync. Once those take 125 ms by themselves it closes to its least, of which one peer gets 96 KB.
+At 200 ms a call that is 0.5 MB/s, which is what those copies got. The backlog then counts as pressure, so pages are coded harder, and peers are busier still.
+
+A window now counts the time on the wire, and at most 25 ms of the rest. So nothing changes where peers are prompt. In `TransferSchedulerTest` the link stays full, with a short queue, for any time that peers take.
+Peers for which only third copies waited also took shares of the window, which they could not use while a job had a backlog. They no longer do.
+
 ### Small exchanges
 The first call to a sender may have to wait while the sender partitions its rows, so its delay says nothing about the link, and it
 does not wait for the window. Its answer carries the blocks if they are few, which saves small jobs a round trip. At first each

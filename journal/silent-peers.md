@@ -49,4 +49,4 @@ and at most 15 s. A small job still gives up at once. Its gain has not been meas
 ## Still open
 - A receiver's other downloads stop when its tasks fail, and go on only in their next run. A task that streams its input loses its progress.
 - Until the verdict arrives, requests to the silent peer keep their share of the window.
-- Spares are not chosen by rack, so a write may wait for a silent member although a third rack could take its copy.
+- Spares are not chosen by rack. One of them is half the cluster away, since on 130 machines a rack's cut took both members and both neighbouring spares of one writer, whose tasks then ran again.

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import java.util.Collections;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -185,7 +186,9 @@ public final class TaskPlacement {
                   .toList());
       List<WorkerId> taken = Stream.concat(Stream.of(writer), copies.stream()).toList();
       List<WorkerId> spares =
-          topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList();
+          withFarSpare(
+              taken,
+              topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList());
       if (copies.isEmpty() && spares.isEmpty()) {
         throw new WorkersUnavailableException(
             SqlState.INSUFFICIENT_RESOURCES,
@@ -204,6 +207,26 @@ public final class TaskPlacement {
           copies,
           spares,
           new WriteDestination.CopyPolicy(thirdMayWait, writersRack));
+    }
+
+    /**
+     * Workers with neighbouring names often share a rack, even one that is not named. So the last
+     * spare is half the cluster away, and one rack's failure cannot take all of a writer's targets.
+     */
+    private List<WorkerId> withFarSpare(List<WorkerId> taken, List<WorkerId> near) {
+      List<WorkerId> all = up.get();
+      int own = Collections.binarySearch(all, writer);
+      if (own < 0) {
+        return near;
+      }
+      Stream<WorkerId> far =
+          Stream.of(all.get((own + all.size() / 2) % all.size()))
+              .filter(usable)
+              .filter(
+                  spare ->
+                      Stream.concat(taken.stream(), near.stream())
+                          .noneMatch(other -> machineOf(other).equals(machineOf(spare))));
+      return Stream.concat(near.stream(), far).toList();
     }
 
     /**

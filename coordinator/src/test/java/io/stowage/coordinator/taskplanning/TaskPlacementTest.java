@@ -2,6 +2,7 @@ package io.stowage.coordinator.taskplanning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
@@ -35,6 +36,20 @@ final class TaskPlacementTest {
     assertThat(Stream.concat(destination.copies().stream(), destination.spares().stream()))
         .filteredOn(worker -> worker.name().startsWith("a"))
         .containsExactlyInAnyOrderElementsOf(destination.policy().writersRack());
+  }
+
+  @Test
+  void notAllSparesAreNeighbours() {
+    String[] names = IntStream.range(0, 30).mapToObj(i -> "a" + (10 + i)).toArray(String[]::new);
+
+    WriteDestination destination =
+        homesOf(names)
+            .destinations(WRITE, List.of(), 0, new WorkerId("a10"), _ -> true, true)
+            .getFirst();
+
+    assertThat(Stream.concat(destination.copies().stream(), destination.spares().stream()))
+        .contains(new WorkerId("a25"))
+        .doesNotHaveDuplicates();
   }
 
   /** A worker's rack is the first letter of its name. */

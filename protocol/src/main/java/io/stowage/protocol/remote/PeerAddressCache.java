@@ -48,7 +48,7 @@ public final class PeerAddressCache implements WorkerDirectory {
 
   @Override
   public boolean isLagging(WorkerId worker) {
-    return silent.contains(worker) || slow.contains(worker);
+    return silent.contains(worker) || slow.contains(worker) || dead.contains(worker);
   }
 
   /** Replaces the set of workers that are much slower than the others. */

@@ -1,5 +1,6 @@
 package io.stowage.worker.replica;
 
+import io.stowage.protocol.link.TransferPriority;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.FileTransferChunk;
@@ -27,6 +28,7 @@ final class ChunkPipeline implements AutoCloseable {
   private final ReplicaSender sender;
   private final ReplicaSender.Route route;
   private final TransferScheduler.Rank rank;
+  private final CompletableFuture<Void> promoted;
   private final DoublePredicate cancelled;
   private final long expectedBytes;
   private final Deque<SentChunk> inFlight = new ArrayDeque<>();
@@ -40,10 +42,11 @@ final class ChunkPipeline implements AutoCloseable {
 
   /**
    * {@code bytes} is about how many it will be given. Before each chunk, {@code cancelled} is asked
-   * with the share of them that is still unsent.
+   * with the share of them that is still unsent. Once {@code promoted} is done, a job waits for them.
    */
   ChunkPipeline(
-      ReplicaSender sender, ReplicaSender.Route route, long bytes, DoublePredicate cancelled) {
+      ReplicaSender sender, ReplicaSender.Route route, long bytes, CompletableFuture<Void> promoted, DoublePredicate cancelled) {
+    this.promoted = promoted;
     this.expectedBytes = Math.max(1, bytes);
     this.sender = sender;
     this.route = route;
@@ -98,7 +101,10 @@ final class ChunkPipeline implements AutoCloseable {
     CompletableFuture<Void> taken =
         sender.upload(
             new FileTransferChunk(parts),
-            new TransferScheduler.Request(rank, route.to(), bytes, bytesLeft),
+            new TransferScheduler.Request(
+                new TransferScheduler.Rank(priority(), rank.user(), rank.dueNanos()),
+                route.to(), bytes, bytesLeft),
+            promoted,
             () -> cancelled.test(unsentShare));
     inFlight.add(
         new SentChunk(taken, (int) parts.stream().filter(FileTransferChunk.Part::isLast).count()));
@@ -106,7 +112,11 @@ final class ChunkPipeline implements AutoCloseable {
     var _ = taken.thenRun(() -> carried.forEach(OutgoingReplica::acknowledge));
     parts.clear();
     replicas.clear();
-    room = sender.transfers().uploadBytes(route.priority());
+    room = sender.transfers().uploadBytes(priority());
+  }
+
+  private TransferPriority priority() {
+    return promoted.isDone() ? TransferPriority.FOREGROUND : route.priority();
   }
 
   private void awaitOldest() {

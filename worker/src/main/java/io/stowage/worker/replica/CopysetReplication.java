@@ -1,5 +1,7 @@
 package io.stowage.worker.replica;
 
+import java.util.function.Predicate;
+import java.util.Optional;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.WriteDestination;
@@ -39,7 +41,8 @@ import java.util.stream.Stream;
  *
  * <p>A copy on its way to a worker that lags does not keep a quick one from being sent its own, and
  * a target that falls silent becomes the last spare. So neither is waited for if another worker can
- * give the files their second machine, or their second rack.
+ * give the files their second machine, or their second rack. A copy that merely stalls has the third
+ * one take its place in the foreground, which costs no more bytes.
  *
  * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
  * that does not goes back into the queue, and is treated as above. But if it could compute later,
@@ -60,6 +63,7 @@ final class CopysetReplication {
   private final WriteDestination.CopyPolicy policy;
   private final Deque<WorkerId> members;
   private final Deque<WorkerId> spares;
+  private final List<WorkerId> copyset;
   private final List<WorkerId> holders = new ArrayList<>();
   private final Deque<WorkerId> idleSenders = new ArrayDeque<>();
   private final List<Hop> underWay = new ArrayList<>();
@@ -88,7 +92,21 @@ final class CopysetReplication {
   private int leftToRepair;
   private String lastRefusal = "";
 
-  private record Hop(WorkerId from, WorkerId to, TransferPriority priority, boolean computed) {}
+  /** {@code promoted} is completed when the job must wait for a background transfer after all. */
+  private record Hop(
+      WorkerId from,
+      WorkerId to,
+      TransferPriority priority,
+      boolean computed,
+      CompletableFuture<Void> promoted) {
+    Hop(WorkerId from, WorkerId to, TransferPriority priority, boolean computed) {
+      this(from, to, priority, computed, new CompletableFuture<>());
+    }
+
+    boolean isAwaited() {
+      return priority == TransferPriority.FOREGROUND || promoted.isDone();
+    }
+  }
 
   CopysetReplication(
       ReplicaSender sender,
@@ -107,6 +125,7 @@ final class CopysetReplication {
     this.spares =
         new ArrayDeque<>(sender.laggingLast(destination.spares().stream().filter(seen::add)));
     this.needed = !members.isEmpty() || !spares.isEmpty();
+    this.copyset = List.copyOf(members);
     interruptible.addAll(members);
     holders.add(self);
     idleSenders.addAll(Collections.nCopies(WRITER_PARALLEL_COPIES, self));
@@ -191,26 +210,40 @@ final class CopysetReplication {
     next.run();
   }
 
-  /** Turns to quick workers if an awaited one has begun to lag. */
+  /** Turns to quick workers if an awaited one has begun to lag, or has stalled. */
   void passOverLaggingTargets() {
-    if (!second.isDone() && awaitsLaggingTarget()) {
+    if (!second.isDone() && awaitsLateTarget()) {
+      hopToPromote().ifPresent(hop -> hop.promoted().complete(null));
       nextHops().forEach(this::send);
     }
   }
 
-  private synchronized boolean awaitsLaggingTarget() {
-    return awaitedTargets().anyMatch(sender::isLagging);
+  private synchronized boolean awaitsLateTarget() {
+    return awaitedTargets().anyMatch(this::isLate);
+  }
+
+  private boolean isLate(WorkerId target) {
+    return sender.isLagging(target) || sender.isStalled(target);
+  }
+
+  private synchronized Optional<Hop> hopToPromote() {
+    return underWay.stream()
+        .filter(hop -> !hop.isAwaited() && !hop.computed() && hop.from().equals(self))
+        .filter(hop -> needsForegroundCopyOn(hop.to()) || isFirstInAnotherRack(hop.to()))
+        .findFirst();
   }
 
   private Stream<WorkerId> awaitedTargets() {
-    return underWay.stream()
-        .filter(hop -> hop.priority() == TransferPriority.FOREGROUND)
-        .map(Hop::to);
+    return underWay.stream().filter(Hop::isAwaited).map(Hop::to);
   }
 
-  /** The awaited targets that should be as quick as the candidate. */
+  /**
+   * The awaited targets that should be as quick as the candidate. A member needs its copy anyway,
+   * and so steps in on less evidence than a spare.
+   */
   private Stream<WorkerId> rivalsOf(WorkerId candidate) {
-    return awaitedTargets().filter(to -> !sender.isLagging(to) || sender.isLagging(candidate));
+    Predicate<WorkerId> isBehind = copyset.contains(candidate) ? this::isLate : sender::isLagging;
+    return awaitedTargets().filter(to -> !isBehind.test(to) || isBehind.test(candidate));
   }
 
   private Hop open(WorkerId from, WorkerId to, TransferPriority priority) {
@@ -312,6 +345,7 @@ final class CopysetReplication {
               task,
               missingOn(hop.to()),
               route,
+              hop.promoted(),
               unsent -> stopToCompute(hop.to(), unsent),
               synced -> notePartlySent(hop.to(), synced)));
     } else if (hop.priority() == TransferPriority.BACKGROUND) {

@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 public final class OutputFileReplicator {
   private static final long PATIENCE_MILLIS = 1500;
 
-  private static final long WATCH_MILLIS = 250;
+  private static final long WATCH_MILLIS = 125;
 
   /** A member is taken for slow if it falls below this, about 30 Mbit/s. */
   private static final long SLOW_BYTES_PER_MILLI = 4000;

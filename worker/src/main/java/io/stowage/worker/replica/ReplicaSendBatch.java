@@ -28,6 +28,7 @@ final class ReplicaSendBatch {
       List<DataFile> files,
       List<DoublePredicate> betterComputed,
       List<Consumer<Set<FileId>>> onFailure,
+      CompletableFuture<Void> promoted,
       CompletableFuture<Double> synced) {}
 
   private record Offer(
@@ -41,6 +42,7 @@ final class ReplicaSendBatch {
       WritingTask task,
       List<DataFile> files,
       ReplicaSender.Route route,
+      CompletableFuture<Void> promoted,
       DoublePredicate betterComputed,
       Consumer<Set<FileId>> onFailure) {
     Load load =
@@ -51,7 +53,9 @@ final class ReplicaSendBatch {
                     new ArrayList<>(),
                     new ArrayList<>(),
                     new ArrayList<>(),
+                    new CompletableFuture<>(),
                     new CompletableFuture<>()));
+    var _ = promoted.thenAccept(load.promoted()::complete);
     load.files().addAll(files);
     load.betterComputed().add(betterComputed);
     load.onFailure().add(onFailure);
@@ -79,6 +83,7 @@ final class ReplicaSendBatch {
                 sender.sendOutput(
                     load.files(),
                     route,
+                    load.promoted(),
                     id -> Objects.requireNonNull(writers.get(id)).streamedTo(route.to(), id),
                     unsent -> load.betterComputed().stream().allMatch(it -> it.test(unsent)),
                     synced -> load.onFailure().forEach(it -> it.accept(synced))),

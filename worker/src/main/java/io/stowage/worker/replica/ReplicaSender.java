@@ -56,6 +56,7 @@ public final class ReplicaSender implements AutoCloseable {
   private final Set<Route> routesWithALeader = ConcurrentHashMap.newKeySet();
   private final Map<WorkerId, Long> taken = new ConcurrentHashMap<>();
 
+  private final UnansweredChunks unanswered = new UnansweredChunks(System::nanoTime);
   private final Semaphore furtherChunks = new Semaphore(FURTHER_CHUNKS);
   private volatile boolean closed;
 
@@ -97,6 +98,7 @@ public final class ReplicaSender implements AutoCloseable {
     return send(
         files,
         route,
+        new CompletableFuture<>(),
         () -> false,
         _ -> cancelled.getAsBoolean(),
         sending ->
@@ -131,6 +133,7 @@ public final class ReplicaSender implements AutoCloseable {
    * Repair sends those later, each from its start. Files that have just been written are read
    * without a guard, which saves a thread.
    *
+   * @param promoted is done once a job waits for a background copy after all
    * @param streamed gives the start of a file, if the worker has it already
    * @param betterComputed tells, from the share that is left to send, whether to give up for that
    * @param onFailure is first given the files that the other worker has synced all the same
@@ -138,13 +141,15 @@ public final class ReplicaSender implements AutoCloseable {
   CompletableFuture<Double> sendOutput(
       List<DataFile> files,
       Route route,
+      CompletableFuture<Void> promoted,
       Function<FileId, Optional<OutgoingReplica>> streamed,
       DoublePredicate betterComputed,
       Consumer<Set<FileId>> onFailure) {
     return send(
         files,
         route,
-        () -> route.priority() == TransferPriority.BACKGROUND && transfers.load().isSaturated(),
+        promoted,
+        () -> route.priority() == TransferPriority.BACKGROUND && !promoted.isDone() && transfers.load().isSaturated(),
         betterComputed,
         sending -> {
           try {
@@ -163,6 +168,7 @@ public final class ReplicaSender implements AutoCloseable {
   private CompletableFuture<Double> send(
       List<DataFile> files,
       Route route,
+      CompletableFuture<Void> promoted,
       BooleanSupplier leavesRest,
       DoublePredicate givenUp,
       ToDoubleFunction<FileTransfer> run) {
@@ -171,7 +177,7 @@ public final class ReplicaSender implements AutoCloseable {
     CompletableFuture<Double> result = new CompletableFuture<>();
     FileTransfer sending =
         new FileTransfer(
-            files, route, leavesRest, unsent -> result.isDone() || givenUp.test(unsent));
+            files, route, promoted, leavesRest, unsent -> result.isDone() || givenUp.test(unsent));
     FutureCombinators.forward(
         CompletableFuture.supplyAsync(
             () -> {
@@ -211,6 +217,11 @@ public final class ReplicaSender implements AutoCloseable {
 
   boolean isLagging(WorkerId worker) {
     return workers.isLagging(worker);
+  }
+
+  /** Whether a worker has left a chunk unanswered for far longer than the others do. */
+  boolean isStalled(WorkerId worker) {
+    return unanswered.isStalled(worker);
   }
 
   /** Keeps the order of the others, and of those that lag. */
@@ -267,17 +278,18 @@ public final class ReplicaSender implements AutoCloseable {
 
   /** Sends a chunk when its turn has come. Cancelling the result withdraws it. */
   CompletableFuture<Void> upload(
-      FileTransferChunk chunk, TransferScheduler.Request request, BooleanSupplier cancelled) {
+      FileTransferChunk chunk, TransferScheduler.Request request, CompletableFuture<Void> promoted, BooleanSupplier cancelled) {
     if (closed || cancelled.getAsBoolean()) {
       return CompletableFuture.failedFuture(unwanted());
     }
     CompletableFuture<Void> stored =
         transfers.upload(
             request,
+            promoted,
             () ->
                 cancelled.getAsBoolean()
                     ? CompletableFuture.failedFuture(unwanted())
-                    : workers.link(request.peer()).store(chunk));
+                    : unanswered.follow(request.peer(), workers.link(request.peer()).store(chunk)));
     var _ = stored.thenRun(() -> taken.merge(request.peer(), 1L, Long::sum));
     return stored;
   }
@@ -290,6 +302,7 @@ public final class ReplicaSender implements AutoCloseable {
   private final class FileTransfer {
     private final List<DataFile> files;
     private final Route route;
+    private final CompletableFuture<Void> promoted;
     private final BooleanSupplier leavesRest;
     private final DoublePredicate cancelled;
     private final long totalBytes;
@@ -298,7 +311,8 @@ public final class ReplicaSender implements AutoCloseable {
     private int filesSynced;
 
     FileTransfer(
-        List<DataFile> files, Route route, BooleanSupplier leavesRest, DoublePredicate cancelled) {
+        List<DataFile> files, Route route, CompletableFuture<Void> promoted, BooleanSupplier leavesRest, DoublePredicate cancelled) {
+      this.promoted = promoted;
       this.leavesRest = leavesRest;
       this.files = files;
       this.route = route;
@@ -321,7 +335,7 @@ public final class ReplicaSender implements AutoCloseable {
     }
 
     private void sendAll(ReplicaReads reads, Function<FileId, Optional<OutgoingReplica>> streamed) {
-      var chunks = new ChunkPipeline(ReplicaSender.this, route, totalBytes, cancelled);
+      var chunks = new ChunkPipeline(ReplicaSender.this, route, totalBytes, promoted, cancelled);
       try (chunks) {
         for (DataFile file : files) {
           if (leavesRest.getAsBoolean()) {

@@ -17,6 +17,9 @@ final class CongestionWindow {
    */
   static final Duration TARGET_DELAY = Duration.ofMillis(125);
 
+  /** The part of the target that is for the peer's work. */
+  private static final Duration USUAL_HOLD = Duration.ofMillis(25);
+
   static final long SMALLEST_BYTES = 192 << 10;
 
   /**
@@ -31,6 +34,11 @@ final class CongestionWindow {
   CongestionWindow(long largest) {
     this.largest = largest;
     this.bytes = Math.max(SMALLEST_BYTES, largest / 8);
+  }
+
+  /** What counts of a request's time on a link that may be slow. */
+  static long delayOf(long wholeNanos, long wireNanos) {
+    return Math.min(wholeNanos, wireNanos + USUAL_HOLD.toNanos());
   }
 
   long bytes() {

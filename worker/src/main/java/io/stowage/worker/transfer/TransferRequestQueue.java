@@ -1,5 +1,6 @@
 package io.stowage.worker.transfer;
 
+import org.jspecify.annotations.Nullable;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.worker.transfer.TransferScheduler.Request;
@@ -12,7 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * The requests of one direction, waiting or in flight. Those in flight must fit the {@link
- * CongestionWindow}, and the peers that have requests share it equally. Not safe for several
+ * CongestionWindow}, and the peers that have requests share it equally. Those for which only
+ * background requests wait take nothing from the foreground. Not safe for several
  * threads.
  */
 final class TransferRequestQueue {
@@ -27,6 +29,7 @@ final class TransferRequestQueue {
   private final FairLinkQueue<Entry> background = new FairLinkQueue<>(SOONEST_DUE_FIRST);
   private final Map<WorkerId, Long> bytesByPeer = new HashMap<>();
   private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
+  private final Map<WorkerId, Integer> foregroundByPeer = new HashMap<>();
   private final WireDelay wire;
   private long arrivals;
   private long bytesInFlight;
@@ -76,14 +79,14 @@ final class TransferRequestQueue {
       foregroundBacklog -= request.foregroundBytes();
       isWaiting = false;
       queue().remove(request.rank().user(), this);
-      requestsByPeer.computeIfPresent(request.peer(), (_, count) -> count == 1 ? null : count - 1);
+      countPeer(request, -1);
       if (inFlight) {
         count(-1);
       }
     }
 
     private FairLinkQueue<Entry> queue() {
-      return request.rank().priority() == TransferPriority.FOREGROUND ? foreground : background;
+      return request.isForeground() ? foreground : background;
     }
 
     private void count(int sign) {
@@ -118,7 +121,7 @@ final class TransferRequestQueue {
   Entry add(Request request) {
     Entry entry = new Entry(request);
     entry.queue().add(request.rank().user(), entry);
-    requestsByPeer.merge(request.peer(), 1, Integer::sum);
+    countPeer(request, 1);
     foregroundBacklog += request.foregroundBytes();
     return entry;
   }
@@ -130,7 +133,7 @@ final class TransferRequestQueue {
   Optional<Entry> startNext(boolean backgroundToo, long leastRoom) {
     long room = Math.max(window.bytes(), leastRoom);
     Predicate<Entry> isNext =
-        entry -> !hasRoomFor(entry.request, room) || isBelowItsShare(entry.request.peer(), room);
+        entry -> !hasRoomFor(entry.request, room) || isBelowItsShare(entry.request, room);
     Optional<Entry> next =
         foreground
             .first(isNext)
@@ -140,8 +143,20 @@ final class TransferRequestQueue {
     return next;
   }
 
-  private boolean isBelowItsShare(WorkerId peer, long room) {
-    return bytesByPeer.getOrDefault(peer, 0L) < room / Math.max(2, requestsByPeer.size());
+  private void countPeer(Request request, int more) {
+    requestsByPeer.merge(request.peer(), more, TransferRequestQueue::sumUnlessZero);
+    if (request.isForeground()) {
+      foregroundByPeer.merge(request.peer(), more, TransferRequestQueue::sumUnlessZero);
+    }
+  }
+
+  private static @Nullable Integer sumUnlessZero(int one, int other) {
+    return one + other == 0 ? null : one + other;
+  }
+
+  private boolean isBelowItsShare(Request request, long room) {
+    int peers = (request.isForeground() ? foregroundByPeer : requestsByPeer).size();
+    return bytesByPeer.getOrDefault(request.peer(), 0L) < room / Math.max(2, peers);
   }
 
   private boolean hasRoomFor(Request request, long room) {

@@ -67,8 +67,12 @@ public final class TransferScheduler {
    * @param bytesLeft of the whole transfer, this request included
    */
   public record Request(Rank rank, WorkerId peer, long bytes, long bytesLeft) {
+    boolean isForeground() {
+      return rank.priority() == TransferPriority.FOREGROUND;
+    }
+
     long foregroundBytes() {
-      return rank.priority() == TransferPriority.FOREGROUND ? bytesLeft : 0;
+      return isForeground() ? bytesLeft : 0;
     }
   }
 
@@ -148,7 +152,17 @@ public final class TransferScheduler {
 
   /** As {@link #download}, for a chunk. */
   public <R> CompletableFuture<R> upload(Request request, Supplier<CompletableFuture<R>> call) {
+    return upload(request, new CompletableFuture<>(), call);
+  }
+
+  /** Likewise. A background chunk that still waits when it is {@code promoted} goes at once. */
+  public <R> CompletableFuture<R> upload(
+      Request request, CompletableFuture<?> promoted, Supplier<CompletableFuture<R>> call) {
     TransferRequestQueue.Entry entry = enqueue(uploads, request);
+    if (!request.isForeground()) {
+      CompletableFuture<Boolean> turn = entry.turn;
+      var _ = promoted.thenRun(() -> turn.complete(true));
+    }
     var _ =
         entry.turn.completeOnTimeout(true, LONGEST_CHUNK_WAIT.toMillis(), TimeUnit.MILLISECONDS);
     return run(entry, call);
@@ -203,14 +217,14 @@ public final class TransferScheduler {
   }
 
   /**
-   * On a full link the window bounds the bytes in flight wherever they wait. On a free one it
-   * learns only from the wire, and so stays open.
+   * The window learns from the wire. If it counted all the time for which busy peers hold its
+   * requests, it would close although the link has room, and make them busier with small requests.
    */
   private void observe(
       TransferRequestQueue.Entry entry, long wholeNanos, long wireNanos, long now) {
     entry.wire().observe(entry.request.bytes(), wholeNanos, wireNanos, now);
-    OptionalLong largest =
-        speed.observe(entry.succeeded(mayBeSlow() ? wholeNanos : wireNanos), now);
+    long delay = mayBeSlow() ? CongestionWindow.delayOf(wholeNanos, wireNanos) : wireNanos;
+    OptionalLong largest = speed.observe(entry.succeeded(delay), now);
     if (mayBeSlow()) {
       // A link is about as fast in both directions, and a window that is too small soon grows.
       largest.ifPresent(downloads.window()::shrinkTo);

@@ -2,6 +2,7 @@ package io.stowage.worker.core;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Timeout;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.RoutingInterval;
@@ -64,6 +65,9 @@ class ReplicationTest {
 
   /** These take no chunks, and lag from the first one on. */
   private final Set<WorkerId> stuck = ConcurrentHashMap.newKeySet();
+
+  /** These take no chunks, and nobody has noticed. */
+  private final Set<WorkerId> paused = ConcurrentHashMap.newKeySet();
 
   private final AtomicBoolean holdNextParcel = new AtomicBoolean();
   private final CompletableFuture<Void> gate = new CompletableFuture<>();
@@ -243,6 +247,33 @@ class ReplicationTest {
         .containsExactly(WRITER, ALL.get(1));
   }
 
+  /** A large copy for repair hangs, and keeps all background chunks waiting for 15 s. */
+  @Test
+  @Timeout(14)
+  void theThirdCopyTakesThePlaceOfASecondThatStalls() {
+    var large = new TestStageRunner(engine, 8, ALL).write(3_000_000, ALL.subList(5, 6), List.of());
+    stuck.add(ALL.getLast());
+    var _ =
+        worker(WRITER)
+            .copy(large.reports().getFirst().files(), ALL.getLast(), TransferPriority.FOREGROUND);
+    while (!lagging.contains(ALL.getLast())) {
+      Thread.onSpinWait();
+    }
+    paused.add(ALL.get(1));
+    var destination =
+        new WriteDestination(
+            RoutingInterval.ALL,
+            0,
+            1,
+            ALL.subList(1, 3),
+            ALL.subList(3, 4),
+            new WriteDestination.CopyPolicy(true, List.of()));
+
+    DataFile file = stages.write(10, 1, destination).reports().getFirst().files().getFirst();
+
+    assertThat(file.holders()).containsExactly(WRITER, ALL.get(2));
+  }
+
   /**
    * Any targets but one lag, from the start or from their first chunk. A write that waits for one
    * of them never ends if its second rack is at stake, and otherwise only after many timeouts.
@@ -313,6 +344,9 @@ class ReplicationTest {
                 senders.add(from);
                 if (stuck.contains(to)) {
                   lagging.add(to);
+                  return new CompletableFuture<Void>();
+                }
+                if (paused.contains(to)) {
                   return new CompletableFuture<Void>();
                 }
                 if (holdNextParcel.getAndSet(false)) {

@@ -2,6 +2,10 @@ package io.stowage.worker.transfer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.Stream;
+import java.util.Optional;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.TransferPriority;
 import java.util.ArrayDeque;
@@ -72,6 +76,34 @@ class TransferSchedulerTest {
           .isCloseTo(
               Math.min(32 * MB, bytesPerSecond / 8 + (64 << 10)), Percentage.withPercentage(1));
     }
+  }
+
+  /** The link carries 12 MB a second, and whatever is not held by a peer queues for it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 20, 150, 1000})
+  void howeverLongPeersHoldRequestsTheLinkIsFullAndItsQueueShort(int heldMillis) {
+    CongestionWindow window = new CongestionWindow(32 * MB);
+    long held = TimeUnit.MILLISECONDS.toNanos(heldMillis);
+    long wire = 0;
+    for (int request = 0; request < 2000; request++) {
+      wire = Math.max(0, window.bytes() * 1_000_000_000L / (12 * MB) - held);
+      window.observe(window.bytes() / 16, CongestionWindow.delayOf(wire + held, wire), true);
+    }
+    assertThat(TimeUnit.NANOSECONDS.toMillis(wire)).isBetween(50L, 150L);
+  }
+
+  @Test
+  void waitingThirdCopiesTakeNoShareOfTheWindowFromAJob() {
+    var queue = new TransferRequestQueue(new CongestionWindow(32 * MB), new WireDelay(0));
+    for (int i = 0; i < 10; i++) {
+      for (TransferPriority priority : TransferPriority.values()) {
+        WorkerId peer = priority == TransferPriority.FOREGROUND ? A : new WorkerId("peer" + i);
+        queue.add(new TransferScheduler.Request(scheduler.rank(priority, user, MB), peer, MB, MB));
+      }
+    }
+
+    assertThat(Stream.generate(() -> queue.startNext(false, 0)).takeWhile(Optional::isPresent))
+        .hasSize(2);
   }
 
   @Test

@@ -35,6 +35,20 @@ These were reasoned, not compared by measurement.
 | Job of 600 files | 18.2 / 28.0 | 213 | 72 / 152 |
 | Reading a table for planning | 1.2 / 2.3 | 6,821 | 2.1 / 7.6 |
 
+## The call to the holders
+A holder may have [died since it synced](bugs/replica-commit-counts-dead-holder.md), so holders are called before a commit. The commit then waited for the slowest worker that some file needed.
+On [200 machines](where-the-time-goes.md) the commit with that call was 13% of a small or medium job. That figure is a remainder, which also has Begin, the log and the gaps between stages, so it is an upper bound.
+
+| Option | Verdict |
+|---|---|
+| No call; trust the heartbeats | It saves a call to each holder, but a killed process would count for over a second |
+| Call while the last tasks still run | The slowest worker is then called last, as before |
+| Knock at the port, which the kernel answers however busy the process is | A restarted process with an empty disk accepts too, and a busy worker pays for each connection |
+| **Call, and after 25 ms let a heartbeat that is not overdue stand in for the answer** | Chosen |
+
+Only the last was built. A process that has ended still fails its call within a round trip, and is left out. A machine that vanishes without a trace may count for up to 1.25 s, where it used to for as long as the slowest answer took.
+That is the same loss as one just after the commit, which no check can exclude, and both copies have still been synced. A holder whose heartbeat is overdue is waited for or replaced, as before.
+
 ## Ratis's linearizable reads are not
 We first set `read.option=LINEARIZABLE`, as planned. A test then stopped both followers and expected a read to fail. It was
 answered. Ratis 3.3.0 remembers the last commit index that a majority confirmed, and asks nobody again until that index moves. So

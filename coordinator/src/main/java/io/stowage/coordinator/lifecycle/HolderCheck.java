@@ -26,11 +26,15 @@ import java.util.function.Predicate;
 /**
  * Calls the holders of files that are about to be published. A holder may have died since it
  * confirmed its replica, which the catalog learns only seconds later.
+ *
+ * <p>A process that has ended fails its call within a round trip. After that, a heartbeat on time
+ * stands in for the answer, so a commit does not wait for a holder that is merely busy. See
+ * journal/publish.md.
  */
 record HolderCheck(
     AttemptExecution execution, ClusterTopology topology, StatementCancellation cancellation) {
   private static final Duration PATIENCE = Duration.ofMinutes(1);
-  private static final Duration WATCH = Duration.ofMillis(100);
+  private static final Duration WATCH = Duration.ofMillis(25);
   private static final Duration LEAST_PATIENCE = Duration.ofMillis(300);
 
   /** 10 MB/s. */
@@ -111,6 +115,12 @@ record HolderCheck(
     for (Duration waited = WATCH;
         waited.compareTo(PATIENCE) <= 0 && !cancellation.await(all, false, WATCH);
         waited = waited.plus(WATCH)) {
+      Maps.filterKeys(pings, execution.clusterLoad()::isPunctual)
+          .values()
+          .forEach(ping -> ping.complete(true));
+      if (all.isDone()) {
+        break;
+      }
       Set<WorkerId> unanswered = Set.copyOf(Maps.filterValues(pings, it -> !it.isDone()).keySet());
       Maps.filterKeys(pings, hopelessAmong.apply(unanswered, waited)::contains)
           .values()

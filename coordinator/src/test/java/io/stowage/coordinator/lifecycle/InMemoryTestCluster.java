@@ -87,6 +87,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
   /** The workers that are known to be silent. They answer no ping. */
   final Set<WorkerId> silent = ConcurrentHashMap.newKeySet();
 
+  /** The workers whose heartbeats are on time, and that answer no ping unless they have ended. */
+  final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
+
   /** Whether the worker whose rows a coordinator reads next dies just before. */
   final AtomicBoolean killsNextHolderOfRows = new AtomicBoolean();
 
@@ -377,15 +380,22 @@ public final class InMemoryTestCluster implements AutoCloseable {
         return Reflection.newProxy(
             ClusterLoad.class,
             (_, method, arguments) ->
-                method.getName().equals("isSilent")
-                    ? silent.contains(arguments[0])
-                    : method.invoke(real, arguments));
+                switch (method.getName()) {
+                  case "isSilent" -> silent.contains(arguments[0]);
+                  case "isPunctual" -> busy.contains(arguments[0]);
+                  default -> method.invoke(real, arguments);
+                });
       }
 
       @Override
       public CompletableFuture<Boolean> ping(WorkerId worker) {
         if (silent.contains(worker)) {
           return new CompletableFuture<>();
+        }
+        if (busy.contains(worker)) {
+          return super.ping(worker)
+              .thenCompose(
+                  runs -> runs ? new CompletableFuture<>() : CompletableFuture.completedFuture(false));
         }
         return losingNextPing.remove(worker)
             ? CompletableFuture.completedFuture(false)

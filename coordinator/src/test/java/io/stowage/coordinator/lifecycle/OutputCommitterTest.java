@@ -2,6 +2,8 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.WorkerId;
@@ -20,8 +22,24 @@ class OutputCommitterTest {
   @TempDir Path folder;
 
   @Test
-  void aHolderThatHasDiedUnnoticedIsNotOneOfTheTwoMachines() {
+  @Timeout(45)
+  void holdersThatAreOnlyBusyAreNeitherWaitedForNorReplaced() {
     try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      cluster.busy.addAll(cluster.engine().workers());
+
+      cluster.connect().run(CREATE);
+
+      assertThat(cluster.manifest("t").files().getFirst().holders()).isSubsetOf(homeOfT(cluster));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHolderThatHasDiedUnnoticedIsNotOneOfTheTwoMachines(boolean heartbeatsAreOnTime) {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      if (heartbeatsAreOnTime) {
+        cluster.busy.addAll(cluster.engine().workers());
+      }
       List<WorkerId> dying = homeOfT(cluster).subList(1, 3);
       AtomicBoolean deferred = new AtomicBoolean();
       cluster.first().interceptor =

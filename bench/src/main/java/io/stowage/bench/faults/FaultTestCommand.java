@@ -64,7 +64,7 @@ public final class FaultTestCommand implements Callable<Integer> {
       names = "--kinds",
       split = ",",
       paramLabel = "KIND",
-      description = "Only these of: ${COMPLETION-CANDIDATES}. The last two come only when named.")
+      description = "Only these of: ${COMPLETION-CANDIDATES}. The last three come only when named.")
   @Nullable Set<InjectedFaultKind> kinds;
 
   @Option(

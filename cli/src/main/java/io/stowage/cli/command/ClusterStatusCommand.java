@@ -1,5 +1,8 @@
 package io.stowage.cli.command;
 
+import java.util.Optional;
+import java.util.Map;
+import io.stowage.cli.local.WorkerHealthReader;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.cli.local.LocalClusterFolder;
 import io.stowage.cli.local.LocalClusterStatus;
@@ -16,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code stowage status}, which lists a local cluster's URLs and nodes. */
-@Command(name = "status", description = "Shows a local cluster's URLs and nodes.")
+@Command(name = "status", description = "Shows a local cluster's URLs and nodes, and its workers' health.")
 public final class ClusterStatusCommand extends CliSubcommand {
   @Mixin ClusterFolderOption folder;
 
@@ -33,9 +36,13 @@ public final class ClusterStatusCommand extends CliSubcommand {
       String address,
       @Nullable Long pid,
       String dir,
-      String state) {
-    static NodeStatusRow of(LocalClusterStatus.NodeStatus entry) {
+      String state,
+      @Nullable String health,
+      @Nullable String healthCause) {
+    static NodeStatusRow of(
+        LocalClusterStatus.NodeStatus entry, Map<String, WorkerHealthReader.Health> workers) {
       NodeLaunchSpec node = entry.node();
+      var health = Optional.ofNullable(workers.get(node.name()));
       return new NodeStatusRow(
           node.name(),
           node.role().toString(),
@@ -43,28 +50,33 @@ public final class ClusterStatusCommand extends CliSubcommand {
           node.advertise().toString(),
           entry.pid().orElse(null),
           node.data().toString(),
-          entry.state().toString());
+          entry.state().toString(),
+          health.map(WorkerHealthReader.Health::label).orElse(null),
+          health.flatMap(WorkerHealthReader.Health::cause).orElse(null));
     }
 
     List<String> cells() {
-      return List.of(name, role, machine, Objects.toString(pid, ""), state);
+      String condition = Objects.toString(health, "") + (healthCause == null ? "" : ": " + healthCause);
+      return List.of(name, role, machine, Objects.toString(pid, ""), state, condition);
     }
   }
 
   @Override
   public Integer call() throws IOException {
     LocalClusterFolder cluster = LocalClusterFolder.existing(folder.path());
+    LocalClusterStatus status = LocalClusterStatus.of(cluster);
+    var workers = WorkerHealthReader.read(status);
     StatusReport report =
         new StatusReport(
             cluster.urls(),
             cluster.socketUrls(),
             cluster.console(),
-            LocalClusterStatus.of(cluster).nodes().stream().map(NodeStatusRow::of).toList());
+            status.nodes().stream().map(node -> NodeStatusRow.of(node, workers)).toList());
     if (json) {
       out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report));
     } else {
       List<ResultTablePrinter.Heading> headings =
-          Stream.of("name", "role", "machine", "pid", "state")
+          Stream.of("name", "role", "machine", "pid", "state", "health")
               .map(title -> new ResultTablePrinter.Heading(title, title.equals("pid")))
               .toList();
       new ResultTablePrinter(headings, out())

@@ -2,6 +2,8 @@ package io.stowage.cli.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Optional;
+import java.io.InputStream;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -50,11 +52,7 @@ public final class HealthCheckEndpoint {
    */
   public static NodeHealthState check(NodeAddress address) {
     try {
-      HttpURLConnection request =
-          (HttpURLConnection)
-              URI.create("http://" + address + "/health").toURL().openConnection(Proxy.NO_PROXY);
-      request.setConnectTimeout(TIMEOUT_MILLIS);
-      request.setReadTimeout(TIMEOUT_MILLIS);
+      HttpURLConnection request = request(address, "/health");
       try {
         return request.getResponseCode() == HttpURLConnection.HTTP_OK
             ? NodeHealthState.UP
@@ -67,6 +65,24 @@ public final class HealthCheckEndpoint {
     } catch (IOException _) {
       return NodeHealthState.DOWN;
     }
+  }
+
+  /** A node's metrics, unless it does not answer. */
+  public static Optional<String> metrics(NodeAddress address) {
+    try (InputStream text = request(address, "/metrics").getInputStream()) {
+      return Optional.of(new String(text.readAllBytes(), UTF_8));
+    } catch (IOException _) {
+      return Optional.empty();
+    }
+  }
+
+  private static HttpURLConnection request(NodeAddress address, String path) throws IOException {
+    HttpURLConnection request =
+        (HttpURLConnection)
+            URI.create("http://" + address + path).toURL().openConnection(Proxy.NO_PROXY);
+    request.setConnectTimeout(TIMEOUT_MILLIS);
+    request.setReadTimeout(TIMEOUT_MILLIS);
+    return request;
   }
 
   private static void answer(HttpExchange exchange, boolean up) throws IOException {

@@ -48,14 +48,16 @@ public enum InjectedFaultKind {
   /** It runs for only a quarter of the time. */
   SLOW,
   /** Each worker is asked to stop and is started again, as soon as the one before it is up. */
-  ROLLING_RESTART;
+  ROLLING_RESTART,
+  /** A pause after which a worker has been declared dead, and wakes to find that out. */
+  LONG_PAUSE;
 
   /**
    * The kinds of a run that names none. Adding one would change the schedule of every seed, so the
    * later kinds come only when they are named.
    */
   public static Set<InjectedFaultKind> defaults() {
-    return EnumSet.complementOf(EnumSet.of(SLOW, ROLLING_RESTART));
+    return EnumSet.complementOf(EnumSet.of(SLOW, ROLLING_RESTART, LONG_PAUSE));
   }
 
   List<FaultTargetRole> targetRoles() {
@@ -72,7 +74,7 @@ public enum InjectedFaultKind {
           List.of(CATALOG, COORDINATOR, WORKER);
       case EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, FULL_DISK, BLACKOUT_AND_EMPTY_DISK ->
           List.of(CATALOG, WORKER);
-      case BLACKOUT, SLOW_LINK, PACKET_LOSS, SLOW, ROLLING_RESTART -> List.of(WORKER);
+      case BLACKOUT, SLOW_LINK, PACKET_LOSS, SLOW, ROLLING_RESTART, LONG_PAUSE -> List.of(WORKER);
     };
   }
 

@@ -29,6 +29,10 @@ final class NodeFaultInjector {
   private static final Duration TO_START = Duration.ofSeconds(3);
   private static final Duration TO_NOTICE = Duration.ofSeconds(90);
 
+  /** A paused worker is given 20 s, and the verdict takes a moment more. */
+  private static final Duration TO_BE_DECLARED_DEAD = Duration.ofSeconds(22);
+
+
   /** Most are ahead by more than the 24 hours for which a job key is kept. */
   private static final List<Integer> SKEW_HOURS = List.of(25, 25, 24 * 400, 1, -25);
 
@@ -76,6 +80,7 @@ final class NodeFaultInjector {
       case KILL -> startAfter(length, it, victim.kill());
       case RESTART -> startAfter(Duration.ZERO, it, victim.terminate());
       case PAUSE -> pause(victim, length);
+      case LONG_PAUSE -> pause(victim, TO_BE_DECLARED_DEAD.plus(length));
       case SLOW -> slow(victim, length);
       case ROLLING_RESTART -> restartWorkersInTurn();
       case CUT_OFF -> cut(victim, length, new Calls(it, others), new Calls(others, it));

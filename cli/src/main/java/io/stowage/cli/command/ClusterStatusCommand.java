@@ -1,17 +1,17 @@
 package io.stowage.cli.command;
 
-import java.util.Optional;
-import java.util.Map;
-import io.stowage.cli.local.WorkerHealthReader;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.cli.local.LocalClusterFolder;
 import io.stowage.cli.local.LocalClusterStatus;
+import io.stowage.cli.local.WorkerHealthReader;
 import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.cli.shell.ResultTablePrinter;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -19,7 +19,9 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code stowage status}, which lists a local cluster's URLs and nodes. */
-@Command(name = "status", description = "Shows a local cluster's URLs and nodes, and its workers' health.")
+@Command(
+    name = "status",
+    description = "Shows a local cluster's URLs and nodes, and its workers' health.")
 public final class ClusterStatusCommand extends CliSubcommand {
   @Mixin ClusterFolderOption folder;
 
@@ -56,7 +58,8 @@ public final class ClusterStatusCommand extends CliSubcommand {
     }
 
     List<String> cells() {
-      String condition = Objects.toString(health, "") + (healthCause == null ? "" : ": " + healthCause);
+      String condition =
+          Objects.toString(health, "") + (healthCause == null ? "" : ": " + healthCause);
       return List.of(name, role, machine, Objects.toString(pid, ""), state, condition);
     }
   }

@@ -1,6 +1,5 @@
 package io.stowage.cli.node;
 
-import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.metric.WorkCounter;
@@ -14,6 +13,7 @@ import io.stowage.worker.node.PaceMeter;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import io.stowage.worker.replica.ComputedCopyMode;
+import io.stowage.worker.thread.ProcessPriorities;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

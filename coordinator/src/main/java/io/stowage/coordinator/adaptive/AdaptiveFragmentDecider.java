@@ -1,6 +1,7 @@
 package io.stowage.coordinator.adaptive;
 
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.CopiesUnderWay;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.patch.FullRunNeeded;
@@ -54,6 +55,7 @@ import java.util.stream.IntStream;
  */
 record AdaptiveFragmentDecider(
     AttemptDataTracker data,
+    CopiesUnderWay copies,
     ShuffleBudget budget,
     TaskPlacement taskPlacement,
     AdaptiveThresholds thresholds,
@@ -170,7 +172,9 @@ record AdaptiveFragmentDecider(
     return switch (TaskPlanner.plan(stage, data, taskPlacement, thresholds.splitRows())) {
       case TaskPlanningResult.MissingReplica(String table) ->
           new FragmentDecision.TreatAsUnreplicated(table);
-      case TaskPlanningResult.NotColocated(PhysicalPlan input) when isMeasured(input) -> {
+      case TaskPlanningResult.NotColocated apart when copies.awaitFor(apart.scattered()) ->
+          planTasks(subtree, stage, reader);
+      case TaskPlanningResult.NotColocated(PhysicalPlan input, _) when isMeasured(input) -> {
         PhysicalPlan aligned =
             new PhysicalPlan(
                 new Exchange(new ExchangeKind.Align()),
@@ -179,7 +183,8 @@ record AdaptiveFragmentDecider(
                 input.estimate());
         yield planTasks(subtree, stage.replacing(input, aligned), reader);
       }
-      case TaskPlanningResult.NotColocated(PhysicalPlan input) -> runFirst(input, subtree, stage);
+      case TaskPlanningResult.NotColocated(PhysicalPlan input, _) ->
+          runFirst(input, subtree, stage);
       case TaskPlanningResult.Planned(List<TaskAssignment> assignments) -> {
         refuseIfTooLargeToReplicate(stage);
         long shortfall = budget.shortfall(stage, assignments);

@@ -6,6 +6,7 @@ import com.google.common.collect.Sets;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.CopiesUnderWay;
 import io.stowage.coordinator.dispatch.DispatchClock;
 import io.stowage.coordinator.dispatch.ExchangeRequestBudget;
 import io.stowage.coordinator.dispatch.StageExecution;
@@ -71,6 +72,7 @@ public final class AdaptivePlanRunner {
   private final OptimizerSettings settings;
   private final AdaptiveThresholds thresholds;
   private final TaskDispatcher dispatcher;
+  private final CopiesUnderWay copies;
   private final InPlaceRowCounter counter;
   private ShuffleBudget budget;
   private final ClusterShape cluster;
@@ -124,6 +126,7 @@ public final class AdaptivePlanRunner {
     data = context.data();
     settings = context.settings();
     thresholds = context.thresholds();
+    copies = new CopiesUnderWay(data, context.execution());
     dispatcher =
         new TaskDispatcher(
             attempt,
@@ -537,7 +540,7 @@ public final class AdaptivePlanRunner {
             && !budget.extras().isPatch()
             && repaying.isEmpty();
     return new AdaptiveFragmentDecider(
-        data, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
+        data, copies, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
   }
 
   private void count(StageExecution stage) {

@@ -484,6 +484,10 @@ public final class AttemptDataTracker implements DataLocations {
     outputsOn.get(worker).forEach(run -> run.loseOutputsOn(worker, this));
   }
 
+  void addReplica(FileReplica replica) {
+    laterHolders.add(replica.file(), replica.worker());
+  }
+
   void markDamaged(FileId file, WorkerId worker) {
     if (damaged.add(new FileReplica(file, worker)) && !avoided.isEmpty()) {
       findUsable();

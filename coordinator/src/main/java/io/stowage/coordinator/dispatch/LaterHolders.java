@@ -1,5 +1,7 @@
 package io.stowage.coordinator.dispatch;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Lists;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -21,6 +23,7 @@ public final class LaterHolders {
 
   private final Collection<TableManifest> pinned;
   private final Function<List<FileId>, List<List<WorkerId>>> finder;
+  private final ListMultimap<FileId, WorkerId> unlisted = ArrayListMultimap.create();
   private Map<FileId, List<WorkerId>> moved = Map.of();
 
   /** {@code finder} gives the present holders of each of some files. */
@@ -36,7 +39,15 @@ public final class LaterHolders {
 
   /** Those that had the file at first may keep it for the attempt, and are listed too. */
   List<WorkerId> allOf(DataFile file) {
-    return moved.getOrDefault(file.id(), file.holders());
+    List<WorkerId> listed = moved.getOrDefault(file.id(), file.holders());
+    return unlisted.containsKey(file.id())
+        ? Stream.concat(listed.stream(), unlisted.get(file.id()).stream()).distinct().toList()
+        : listed;
+  }
+
+  /** Adds a holder of which the catalog may not have heard. */
+  void add(FileId file, WorkerId holder) {
+    unlisted.put(file, holder);
   }
 
   /** Asks again. Returns whether the answer has changed. */

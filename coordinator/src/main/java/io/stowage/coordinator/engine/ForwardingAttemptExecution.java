@@ -55,6 +55,12 @@ public abstract class ForwardingAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public CompletableFuture<List<DataFile>> awaitCopies(
+      WorkerId writer, long other, List<Integer> tasks) {
+    return execution.awaitCopies(writer, other, tasks);
+  }
+
+  @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return execution.ping(worker);
   }

@@ -18,7 +18,8 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 
 /**
- * The evidence by which {@link WorkerHealthTracker} calls a worker avoided: it sends heartbeats, but jobs have failed to use it.
+ * The evidence by which {@link WorkerHealthTracker} calls a worker avoided: it sends heartbeats,
+ * but jobs have failed to use it.
  *
  * <p>Say that the link between workers A and B is cut, while both still reach the coordinators.
  * Neither is declared dead, so every job would wait six seconds for B and then repeat B's work.

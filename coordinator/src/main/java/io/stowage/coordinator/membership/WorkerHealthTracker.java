@@ -1,7 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
 import com.google.common.collect.Comparators;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
@@ -19,6 +17,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Judges each worker's health from its heartbeats, at no cost to the catalog. Reading never blocks.
@@ -181,15 +181,17 @@ final class WorkerHealthTracker {
 
   WorkerCondition conditionOf(RegisteredWorker worker) {
     return WorkerCondition.of(
-        worker,
-        healthOf(worker.id()),
-        Optional.ofNullable(ports.get(worker.id())));
+        worker, healthOf(worker.id()), Optional.ofNullable(ports.get(worker.id())));
   }
 
   WorkerHealth healthOf(WorkerId worker) {
     Observed known = observed.get(worker);
     return known == null
         ? WorkerHealth.QUICK
-        : new WorkerHealth(known.silent(), known.cordon().kind(), avoided.contains(worker), speeds.speedOf(worker));
+        : new WorkerHealth(
+            known.silent(),
+            known.cordon().kind(),
+            avoided.contains(worker),
+            speeds.speedOf(worker));
   }
 }

@@ -103,7 +103,11 @@ final class WorkerSpeedEstimator {
     /** The logarithm of the share that its tasks got of the processor time that they wanted. */
     double logShare() {
       return amount() > 0
-          ? Math.log(Math.clamp(latest.obtainedSeconds() / latest.wantedSeconds() + neighboursShare, LEAST_SHARE, 1))
+          ? Math.log(
+              Math.clamp(
+                  latest.obtainedSeconds() / latest.wantedSeconds() + neighboursShare,
+                  LEAST_SHARE,
+                  1))
           : 0;
     }
 

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import java.util.Collections;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -17,6 +16,7 @@ import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -138,14 +138,15 @@ public final class TaskPlanner {
 
   private List<TaskAssignment> colocated(PhysicalPlan node) {
     List<TaskAssignment> assignments = onePerPartition(node);
-    obstacle =
-        obstacle.or(
-            () ->
-                assignments.stream()
-                    .filter(this::hasNoCommonWorker)
-                    .flatMap(assignment -> inputToFetch(node, assignment).stream())
-                    .findFirst()
-                    .map(TaskPlanningResult.NotColocated::new));
+    if (obstacle.isEmpty()) {
+      List<TaskAssignment> scattered =
+          assignments.stream().filter(this::hasNoCommonWorker).toList();
+      obstacle =
+          scattered.stream()
+              .flatMap(assignment -> inputToFetch(node, assignment).stream())
+              .findFirst()
+              .map(input -> new TaskPlanningResult.NotColocated(input, scattered));
+    }
     return new SortKeySplitter(locations, splits).split(node, spreadLeaves(node), assignments);
   }
 

@@ -11,8 +11,13 @@ public sealed interface TaskPlanningResult {
    */
   record Planned(List<TaskAssignment> assignments) implements TaskPlanningResult {}
 
-  /** Some partition of this input is on a different worker from the rest of its task's rows. */
-  record NotColocated(PhysicalPlan input) implements TaskPlanningResult {}
+  /**
+   * Some partition of this input is on a different worker from the rest of its task's rows.
+   *
+   * @param scattered the tasks that no worker can run
+   */
+  record NotColocated(PhysicalPlan input, List<TaskAssignment> scattered)
+      implements TaskPlanningResult {}
 
   /** A replicated table has no copy on any worker that could run some task. */
   record MissingReplica(String table) implements TaskPlanningResult {}

@@ -395,7 +395,8 @@ public final class InMemoryTestCluster implements AutoCloseable {
         if (busy.contains(worker)) {
           return super.ping(worker)
               .thenCompose(
-                  runs -> runs ? new CompletableFuture<>() : CompletableFuture.completedFuture(false));
+                  runs ->
+                      runs ? new CompletableFuture<>() : CompletableFuture.completedFuture(false));
         }
         return losingNextPing.remove(worker)
             ? CompletableFuture.completedFuture(false)

@@ -2,8 +2,6 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.WorkerId;
@@ -13,6 +11,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table of one file is written on six workers, and loses replicas before it is committed. */
 class OutputCommitterTest {

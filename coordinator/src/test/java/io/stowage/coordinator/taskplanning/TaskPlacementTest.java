@@ -2,7 +2,6 @@ package io.stowage.coordinator.taskplanning;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.stream.IntStream;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
@@ -11,6 +10,7 @@ import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 

@@ -147,6 +147,14 @@ final class NativeAttemptExecution implements AttemptExecution {
   }
 
   @Override
+  public CompletableFuture<List<DataFile>> awaitCopies(
+      WorkerId writer, long other, List<Integer> tasks) {
+    return pending
+        .add(workers.link(writer).awaitCopies(other, tasks))
+        .exceptionally(_ -> List.of());
+  }
+
+  @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return workers.link(worker).renew(List.of()).handle((_, failure) -> failure == null);
   }

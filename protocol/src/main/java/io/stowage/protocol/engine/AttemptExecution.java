@@ -49,6 +49,9 @@ public interface AttemptExecution extends AutoCloseable {
   /** Whether a worker has read all of its replica of a file just now, and found it intact. */
   CompletableFuture<Boolean> verify(DataFile file, WorkerId holder);
 
+  /** As {@link io.stowage.protocol.link.WorkerApi#awaitCopies}. A worker that fails has none. */
+  CompletableFuture<List<DataFile>> awaitCopies(WorkerId writer, long other, List<Integer> tasks);
+
   /** Whether a worker answers. */
   CompletableFuture<Boolean> ping(WorkerId worker);
 

@@ -106,7 +106,10 @@ public interface ClusterLoad {
     return 1;
   }
 
-  /** Whether the worker is silent, slow or avoided, so that nothing should wait for it if another can do. */
+  /**
+   * Whether the worker is silent, slow or avoided, so that nothing should wait for it if another
+   * can do.
+   */
   default boolean isLagging(WorkerId worker) {
     return isSilent(worker);
   }

@@ -57,7 +57,8 @@ public interface CoordinatorApi {
    * @param deadWorkers the workers that have been declared dead, whose answers nobody should wait
    *     for
    * @param silentWorkers those whose heartbeats are overdue, and that may yet return
-   * @param slowWorkers those that are so slow or unreliable that nothing should wait for them if another can do
+   * @param slowWorkers those that are so slow or unreliable that nothing should wait for them if
+   *     another can do
    */
   record MembershipStatus(
       boolean current,

@@ -80,6 +80,11 @@ public interface WorkerApi {
    */
   CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks);
 
+  /** As {@link #finishCopies}, for anybody who reads the files. It does not end the attempt. */
+  default CompletableFuture<List<DataFile>> awaitCopies(long attempt, List<Integer> tasks) {
+    return CompletableFuture.completedFuture(List.of());
+  }
+
   /** Frees the outputs of these tasks. */
   CompletableFuture<Void> release(long attempt, List<Integer> tasks);
 

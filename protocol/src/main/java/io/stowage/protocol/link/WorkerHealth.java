@@ -9,7 +9,8 @@ package io.stowage.protocol.link;
  *     registered, and so tells a planned stop from a crash.
  * @param avoided whether jobs have lately failed to use it, although it is heard
  */
-public record WorkerHealth(boolean silent, CordonState.Kind cordon, boolean avoided, WorkerSpeed speed) {
+public record WorkerHealth(
+    boolean silent, CordonState.Kind cordon, boolean avoided, WorkerSpeed speed) {
   public static final WorkerHealth QUICK =
       new WorkerHealth(false, CordonState.Kind.NONE, false, WorkerSpeed.TYPICAL);
 

@@ -37,6 +37,12 @@ public record WorkerPace(
       double referenceSeconds,
       double wakeSeconds,
       double roundTripSeconds) {
-    this(wantedSeconds, obtainedSeconds, referenceSeconds, wakeSeconds, roundTripSeconds, Processors.UNKNOWN);
+    this(
+        wantedSeconds,
+        obtainedSeconds,
+        referenceSeconds,
+        wakeSeconds,
+        roundTripSeconds,
+        Processors.UNKNOWN);
   }
 }

@@ -160,6 +160,15 @@ record WorkerRpcClient(
   }
 
   @Override
+  public CompletableFuture<List<DataFile>> awaitCopies(long attempt, List<Integer> tasks) {
+    return connection.call(
+        LONG_CALL,
+        WorkerRpcMethods.AWAIT_COPIES,
+        taskIds(attempt, tasks),
+        FileMessageCodec::decode);
+  }
+
+  @Override
   public CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks) {
     return connection.call(
         LONG_CALL,

@@ -36,6 +36,8 @@ final class WorkerRpcMethods {
       method("verify", WorkerProto.Files.parser(), WorkerProto.FileIds.parser());
   static final RpcMethod<WorkerProto.TaskIds, WorkerProto.Files> FINISH_COPIES =
       method("finish copies", WorkerProto.TaskIds.parser(), WorkerProto.Files.parser());
+  static final RpcMethod<WorkerProto.TaskIds, WorkerProto.Files> AWAIT_COPIES =
+      method("await copies", WorkerProto.TaskIds.parser(), WorkerProto.Files.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RELEASE =
       method("release", WorkerProto.TaskIds.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RETIRE =

@@ -82,6 +82,10 @@ public final class WorkerRpcService {
             it -> worker.finishCopies(it.getAttempt(), it.getTasksList()),
             FileMessageCodec::encodeFiles)
         .starts(
+            WorkerRpcMethods.AWAIT_COPIES,
+            it -> worker.awaitCopies(it.getAttempt(), it.getTasksList()),
+            FileMessageCodec::encodeFiles)
+        .starts(
             WorkerRpcMethods.RELEASE,
             it -> worker.release(it.getAttempt(), it.getTasksList()),
             nothing)

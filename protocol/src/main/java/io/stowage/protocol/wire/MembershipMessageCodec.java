@@ -124,7 +124,7 @@ public final class MembershipMessageCodec {
         message.getReferenceSeconds(),
         message.getWakeSeconds(),
         message.getRoundTripSeconds(),
- new WorkerPace.Processors(message.getProcessors(), message.getUsedShare()));
+        new WorkerPace.Processors(message.getProcessors(), message.getUsedShare()));
   }
 
   public static MembershipProto.FilesAsOf encode(

@@ -60,6 +60,7 @@ import io.stowage.worker.text.CopyChunkLoader;
 import io.stowage.worker.text.CopyLoadBudget;
 import io.stowage.worker.text.QueuedCopyChunk;
 import io.stowage.worker.text.ResultRowFormatter;
+import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.worker.transfer.LinkPressure;
 import io.stowage.worker.transfer.LinkUser;
 import io.stowage.worker.transfer.TransferScheduler;
@@ -154,7 +155,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
         new RetiredOutputs(
             memory,
             disks::leastFreeBytes,
-            work -> Thread.ofPlatform().name(self + "-evict").daemon().start(work));
+            work ->
+                ProcessPriorities.start(Thread.ofPlatform().name(self + "-evict").daemon(), work));
     memory.onGrowth(retiredOutputs::poolGrew);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
     TaskScheduler scheduler = new TaskScheduler(self + "-task", spec.cores(), memory);
@@ -408,8 +410,12 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   @Override
   public CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks) {
-    return end(attempt)
-        .thenCompose(_ -> answer(() -> services.replicator().finish(attempt, tasks)));
+    return end(attempt).thenCompose(_ -> awaitCopies(attempt, tasks));
+  }
+
+  @Override
+  public CompletableFuture<List<DataFile>> awaitCopies(long attempt, List<Integer> tasks) {
+    return answer(() -> services.replicator().finish(attempt, tasks));
   }
 
   @Override

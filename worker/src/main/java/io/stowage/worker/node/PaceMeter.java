@@ -1,18 +1,18 @@
 package io.stowage.worker.node;
 
-import java.util.concurrent.CompletableFuture;
-import io.stowage.worker.thread.ThreadPriority;
-import io.stowage.worker.thread.PriorityThreadPool;
-import io.stowage.worker.thread.ProcessClock;
 import io.stowage.protocol.link.PeriodicTask;
 import io.stowage.protocol.link.WorkerPace;
 import io.stowage.worker.scheduler.ProcessorDemand;
+import io.stowage.worker.thread.PriorityThreadPool;
+import io.stowage.worker.thread.ProcessClock;
+import io.stowage.worker.thread.ThreadPriority;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -22,8 +22,8 @@ import java.util.concurrent.ThreadLocalRandom;
  * <p>It measures what the machine gives, and not what the worker has put on it. So time that went
  * to the worker's other threads counts as obtained by its tasks, and makes no waking late.
  *
- * <p>A worker that is called slow gets no tasks by which it could show that it has recovered. So
- * it then computes for a tenth of each second, in their place.
+ * <p>A worker that is called slow gets no tasks by which it could show that it has recovered. So it
+ * then computes for a tenth of each second, in their place.
  */
 public final class PaceMeter implements PaceSource {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();

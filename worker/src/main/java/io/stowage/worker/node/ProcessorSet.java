@@ -1,11 +1,11 @@
 package io.stowage.worker.node;
 
-import java.util.UUID;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.UUID;
 import java.util.stream.Stream;
 
 /**
@@ -34,7 +34,8 @@ record ProcessorSet(long id, int count) {
   /** The mask is hexadecimal, in groups such as {@code 0000000f,ffffffff}. */
   static ProcessorSet of(String kernel, String mask) {
     return new ProcessorSet(
-        UUID.nameUUIDFromBytes((kernel + mask).getBytes(StandardCharsets.US_ASCII)).getMostSignificantBits(),
+        UUID.nameUUIDFromBytes((kernel + mask).getBytes(StandardCharsets.US_ASCII))
+            .getMostSignificantBits(),
         new BigInteger(mask.strip().replace(",", ""), 16).bitCount());
   }
 

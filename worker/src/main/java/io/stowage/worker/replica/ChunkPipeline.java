@@ -1,10 +1,10 @@
 package io.stowage.worker.replica;
 
-import io.stowage.protocol.link.TransferPriority;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.FileTransferChunk;
 import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
@@ -42,10 +42,15 @@ final class ChunkPipeline implements AutoCloseable {
 
   /**
    * {@code bytes} is about how many it will be given. Before each chunk, {@code cancelled} is asked
-   * with the share of them that is still unsent. Once {@code promoted} is done, a job waits for them.
+   * with the share of them that is still unsent. Once {@code promoted} is done, a job waits for
+   * them.
    */
   ChunkPipeline(
-      ReplicaSender sender, ReplicaSender.Route route, long bytes, CompletableFuture<Void> promoted, DoublePredicate cancelled) {
+      ReplicaSender sender,
+      ReplicaSender.Route route,
+      long bytes,
+      CompletableFuture<Void> promoted,
+      DoublePredicate cancelled) {
     this.promoted = promoted;
     this.expectedBytes = Math.max(1, bytes);
     this.sender = sender;
@@ -103,7 +108,9 @@ final class ChunkPipeline implements AutoCloseable {
             new FileTransferChunk(parts),
             new TransferScheduler.Request(
                 new TransferScheduler.Rank(priority(), rank.user(), rank.dueNanos()),
-                route.to(), bytes, bytesLeft),
+                route.to(),
+                bytes,
+                bytesLeft),
             promoted,
             () -> cancelled.test(unsentShare));
     inFlight.add(

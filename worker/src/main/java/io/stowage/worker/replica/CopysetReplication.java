@@ -1,7 +1,5 @@
 package io.stowage.worker.replica;
 
-import java.util.function.Predicate;
-import java.util.Optional;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.WriteDestination;
@@ -23,12 +21,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -41,8 +41,8 @@ import java.util.stream.Stream;
  *
  * <p>A copy on its way to a worker that lags does not keep a quick one from being sent its own, and
  * a target that falls silent becomes the last spare. So neither is waited for if another worker can
- * give the files their second machine, or their second rack. A copy that merely stalls has the third
- * one take its place in the foreground, which costs no more bytes.
+ * give the files their second machine, or their second rack. A copy that merely stalls has the
+ * third one take its place in the foreground, which costs no more bytes.
  *
  * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
  * that does not goes back into the queue, and is treated as above. But if it could compute later,

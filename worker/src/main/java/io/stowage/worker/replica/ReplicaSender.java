@@ -149,7 +149,10 @@ public final class ReplicaSender implements AutoCloseable {
         files,
         route,
         promoted,
-        () -> route.priority() == TransferPriority.BACKGROUND && !promoted.isDone() && transfers.load().isSaturated(),
+        () ->
+            route.priority() == TransferPriority.BACKGROUND
+                && !promoted.isDone()
+                && transfers.load().isSaturated(),
         betterComputed,
         sending -> {
           try {
@@ -278,7 +281,10 @@ public final class ReplicaSender implements AutoCloseable {
 
   /** Sends a chunk when its turn has come. Cancelling the result withdraws it. */
   CompletableFuture<Void> upload(
-      FileTransferChunk chunk, TransferScheduler.Request request, CompletableFuture<Void> promoted, BooleanSupplier cancelled) {
+      FileTransferChunk chunk,
+      TransferScheduler.Request request,
+      CompletableFuture<Void> promoted,
+      BooleanSupplier cancelled) {
     if (closed || cancelled.getAsBoolean()) {
       return CompletableFuture.failedFuture(unwanted());
     }
@@ -311,7 +317,11 @@ public final class ReplicaSender implements AutoCloseable {
     private int filesSynced;
 
     FileTransfer(
-        List<DataFile> files, Route route, CompletableFuture<Void> promoted, BooleanSupplier leavesRest, DoublePredicate cancelled) {
+        List<DataFile> files,
+        Route route,
+        CompletableFuture<Void> promoted,
+        BooleanSupplier leavesRest,
+        DoublePredicate cancelled) {
       this.promoted = promoted;
       this.leavesRest = leavesRest;
       this.files = files;

@@ -133,7 +133,8 @@ public final class StreamingFileSink implements DataFileSink {
       // It must not wait for a turn, since the transfers that have them may be waiting for it.
       Semaphore turn = sender.turnsOf(to);
       if (turn.tryAcquire()) {
-        try (ChunkPipeline chunks = new ChunkPipeline(sender, to, unsent(), new CompletableFuture<>(), _ -> false)) {
+        try (ChunkPipeline chunks =
+            new ChunkPipeline(sender, to, unsent(), new CompletableFuture<>(), _ -> false)) {
           addAvailable(chunks);
           chunks.finish();
         } finally {

@@ -1,6 +1,5 @@
 package io.stowage.worker.replica;
 
-import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.plan.TableWrite;
@@ -17,6 +16,7 @@ import io.stowage.storage.store.DataFileSink;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.StagedFiles;
 import io.stowage.storage.write.WrittenFile;
+import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.worker.transfer.LinkUser;
 import java.util.List;
 import java.util.Optional;
@@ -161,7 +161,9 @@ public final class WritingTask {
   synchronized CompletableFuture<ComputeCopiesRequest.OriginalTask> original() {
     if (original == null) {
       Thread.Builder threads = Thread.ofPlatform().name("file-digest").daemon();
-      original = CompletableFuture.supplyAsync(this::describe, work -> ProcessPriorities.start(threads, work));
+      original =
+          CompletableFuture.supplyAsync(
+              this::describe, work -> ProcessPriorities.start(threads, work));
     }
     return original;
   }

@@ -1,6 +1,5 @@
 package io.stowage.worker.scheduler;
 
-import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.scheduling.SchedulingClass;
 import java.time.Instant;
 import java.time.InstantSource;

@@ -1,8 +1,8 @@
 package io.stowage.worker.scheduler;
 
 import io.stowage.model.access.BuiltInUsers;
-import io.stowage.worker.thread.ThreadPriority;
 import io.stowage.model.scheduling.SchedulingClass;
+import io.stowage.worker.thread.ThreadPriority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

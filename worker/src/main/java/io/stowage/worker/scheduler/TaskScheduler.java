@@ -1,11 +1,5 @@
 package io.stowage.worker.scheduler;
 
-import java.util.EnumMap;
-import java.util.concurrent.Executor;
-import java.util.Objects;
-import java.util.Map;
-import io.stowage.worker.thread.ThreadPriority;
-import io.stowage.worker.thread.PriorityThreadPool;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.IdleCoreLender;
@@ -13,17 +7,21 @@ import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.storage.disk.DiskWaitObserver;
+import io.stowage.worker.thread.PriorityThreadPool;
+import io.stowage.worker.thread.ThreadPriority;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -40,8 +38,8 @@ import org.jspecify.annotations.Nullable;
  * is unbounded, so whoever submits work must limit it.
  *
  * <p>The kernel prefers all other threads to those of tasks, and short jobs to long ones ({@link
- * ThreadPriority}). The threads are never interrupted, because that would close files that other tasks are
- * reading.
+ * ThreadPriority}). The threads are never interrupted, because that would close files that other
+ * tasks are reading.
  */
 public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(TaskScheduler.class.getName());
@@ -182,20 +180,21 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     if (count() > 0) {
       LongConsumer account = accountOfThisThread();
       lentCores.incrementAndGet();
-      threads(ThreadPriority.current()).execute(
-          () -> {
-            try {
-              var _ =
-                  ThreadActivity.charging(
-                      account,
-                      () -> {
-                        work.run();
-                        return true;
-                      });
-            } finally {
-              lentCores.decrementAndGet();
-            }
-          });
+      threads(ThreadPriority.current())
+          .execute(
+              () -> {
+                try {
+                  var _ =
+                      ThreadActivity.charging(
+                          account,
+                          () -> {
+                            work.run();
+                            return true;
+                          });
+                } finally {
+                  lentCores.decrementAndGet();
+                }
+              });
     }
   }
 
@@ -294,8 +293,9 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
 
     @Override
     public void drop(ScheduledTask task) {
-      threads(ThreadPriority.SERVING).execute(
-          () -> ((Task<?>) task).result.completeExceptionally(CancellationToken.cancelled()));
+      threads(ThreadPriority.SERVING)
+          .execute(
+              () -> ((Task<?>) task).result.completeExceptionally(CancellationToken.cancelled()));
     }
   }
 
@@ -369,7 +369,11 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
       account.ifPresent(ProcessorDemand.Account::begin);
       synchronized (TaskScheduler.this) {
         thread = Thread.currentThread();
-        activity = Optional.of(new ThreadActivity(Thread.currentThread(), () -> account.filter(ProcessorDemand.Account::isRunnable).isPresent()));
+        activity =
+            Optional.of(
+                new ThreadActivity(
+                    Thread.currentThread(),
+                    () -> account.filter(ProcessorDemand.Account::isRunnable).isPresent()));
         evicted = false;
         onThreads.add(this);
       }

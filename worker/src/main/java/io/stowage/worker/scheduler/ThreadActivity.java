@@ -1,9 +1,9 @@
 package io.stowage.worker.scheduler;
 
-import java.util.function.BooleanSupplier;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 

@@ -1,8 +1,6 @@
 package io.stowage.worker.transfer;
 
-import org.jspecify.annotations.Nullable;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.TransferPriority;
 import io.stowage.worker.transfer.TransferScheduler.Request;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -10,12 +8,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The requests of one direction, waiting or in flight. Those in flight must fit the {@link
  * CongestionWindow}, and the peers that have requests share it equally. Those for which only
- * background requests wait take nothing from the foreground. Not safe for several
- * threads.
+ * background requests wait take nothing from the foreground. Not safe for several threads.
  */
 final class TransferRequestQueue {
   private static final int FEWEST_IN_FLIGHT = 2;

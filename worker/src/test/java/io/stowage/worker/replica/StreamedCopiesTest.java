@@ -115,7 +115,8 @@ class StreamedCopiesTest {
     var sent =
         sender.sendOutput(
             List.of(first, second),
-            route, new CompletableFuture<>(),
+            route,
+            new CompletableFuture<>(),
             _ -> Optional.empty(),
             unsent -> unsent < 0.5,
             arrived::complete);
@@ -135,7 +136,12 @@ class StreamedCopiesTest {
 
     var sent =
         sender.sendOutput(
-            List.of(begun, next), route, new CompletableFuture<>(), _ -> Optional.empty(), _ -> false, arrived::complete);
+            List.of(begun, next),
+            route,
+            new CompletableFuture<>(),
+            _ -> Optional.empty(),
+            _ -> false,
+            arrived::complete);
 
     assertThat(sent).failsWithin(WorkerApi.LEASE);
     assertThat(arrived).isCompletedWithValue(Set.of(ID));
@@ -176,7 +182,13 @@ class StreamedCopiesTest {
         new DataFile(ID, RoutingInterval.ALL, 0, 1, writer.size(), writer.checksum(), List.of());
     var route = new ReplicaSender.Route(TO, TransferPriority.FOREGROUND, LinkUser.REPAIR);
     sender
-        .sendOutput(List.of(file), route, new CompletableFuture<>(), id -> sink.takeOver(id, TO), _ -> false, _ -> {})
+        .sendOutput(
+            List.of(file),
+            route,
+            new CompletableFuture<>(),
+            id -> sink.takeOver(id, TO),
+            _ -> false,
+            _ -> {})
         .join();
     return file;
   }

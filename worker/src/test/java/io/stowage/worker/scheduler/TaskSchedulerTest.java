@@ -2,9 +2,9 @@ package io.stowage.worker.scheduler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.worker.thread.ThreadPriority;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
+import io.stowage.worker.thread.ThreadPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

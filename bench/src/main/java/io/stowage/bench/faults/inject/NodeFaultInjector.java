@@ -32,7 +32,6 @@ final class NodeFaultInjector {
   /** A paused worker is given 20 s, and the verdict takes a moment more. */
   private static final Duration TO_BE_DECLARED_DEAD = Duration.ofSeconds(22);
 
-
   /** Most are ahead by more than the 24 hours for which a job key is kept. */
   private static final List<Integer> SKEW_HOURS = List.of(25, 25, 24 * 400, 1, -25);
 

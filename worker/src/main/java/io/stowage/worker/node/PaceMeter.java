@@ -70,9 +70,9 @@ public final class PaceMeter implements PaceSource {
     ProcessorSet processors = ProcessorSet.current();
     Usage sinceLast = heartbeatUsage.take();
     double capacity = (double) processors.count() * sinceLast.elapsedNanos();
-    double runnable = tasks.obtainedNanos() + tasks.deniedNanos();
+    long runnable = tasks.obtainedNanos() + tasks.deniedNanos();
     double wanted = Math.min(capacity, runnable / (1 - stolen.shareSinceLastCall()));
-    double obtained = Math.max(tasks.obtainedNanos(), Math.min(runnable, tasks.processNanos()));
+    long obtained = Math.max(tasks.obtainedNanos(), Math.min(runnable, tasks.processNanos()));
     WorkerPace pace =
         new WorkerPace(
             (wanted + trialWantedNanos) / 1e9,

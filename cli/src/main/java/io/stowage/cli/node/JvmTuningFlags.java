@@ -16,9 +16,9 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
 
   // The optimizing compiler takes a third off a coordinator's time, after about 20 CPU seconds of
   // compiling. It is off for small nodes, which have no core to compile on, and for the catalog of
-  // a
-  // small cluster, where it had gained nothing after 1,000 jobs. Turn it on for nodes that run for
-  // weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See journal/fixed-cost-of-a-job.md.
+  // a small cluster, where it had gained nothing after 1,000 jobs. Turn it on for nodes that run
+  // for weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See
+  // journal/fixed-cost-of-a-job.md.
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
@@ -37,11 +37,25 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
   /**
-   * A method that was hot in the training is optimized when its calls are first counted up, which
-   * is otherwise after 2,048. So a node with cores to spare has that behind it sooner.
+   * Optimizing a method takes about 10 ms, and the JVM would do that for a loop that has run for a
+   * third of a millisecond, and then again for its method. Here a method is optimized once, when it
+   * has cost about as much as that will. The JVM trusts a profile from a share of these counts,
+   * which must stay below what the training has gathered. See journal/compile-what-pays.md.
+   */
+  private static final List<String> OPTIMIZE_WHAT_PAYS =
+      List.of(
+          "-XX:Tier4InvocationThreshold=15000",
+          "-XX:Tier4MinInvocationThreshold=50",
+          "-XX:Tier4CompileThreshold=200000",
+          "-XX:Tier4BackEdgeThreshold=1500000",
+          "-XX:ProfileMaturityPercentage=4");
+
+  /**
+   * A method that was hot in the training moves up a tier when its calls are counted up, which is
+   * otherwise after 128 and 2,048. So a node with cores to spare has that behind it sooner.
    */
   private static final List<String> TRAINED_METHODS_EARLY =
-      List.of("-XX:Tier2InvokeNotifyFreqLog=7");
+      List.of("-XX:Tier0InvokeNotifyFreqLog=4", "-XX:Tier2InvokeNotifyFreqLog=4");
 
   /**
    * Large survivor spaces let a job's hash tables and task outputs die in the young generation, as
@@ -121,9 +135,11 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
   }
 
   private List<String> bothCompilers() {
-    return training || cores < CORES_TO_SPARE_ONE
-        ? MODEST_INLINING
-        : Stream.concat(MODEST_INLINING.stream(), TRAINED_METHODS_EARLY.stream()).toList();
+    if (training) {
+      return MODEST_INLINING;
+    }
+    List<String> early = cores < CORES_TO_SPARE_ONE ? List.of() : TRAINED_METHODS_EARLY;
+    return Stream.of(MODEST_INLINING, OPTIMIZE_WHAT_PAYS, early).flatMap(List::stream).toList();
   }
 
   private List<String> collector() {

@@ -13,18 +13,29 @@ import io.stowage.protocol.link.ShuffleBlockRange;
 import io.stowage.protocol.link.ShufflePartitionData;
 import io.stowage.protocol.link.ShufflePartitionId;
 import io.stowage.protocol.link.ShuffleReadSpec;
+import io.stowage.protocol.version.VersionedMessageCodec;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalInt;
 
 /** Converts the requests and responses of a shuffle to protobuf messages and back. */
 public final class ShuffleMessageCodec {
+  // All calls of one exchange have the same description of it, which is most of each request.
+  private static final RecentConversions<ShuffleReadSpec, ByteString> ENCODED_SPECS =
+      RecentConversions.byIdentity(spec -> encode(spec).toByteString());
+  private static final RecentConversions<ByteString, ShuffleReadSpec> DECODED_SPECS =
+      RecentConversions.byEquality(
+          bytes ->
+              decode(
+                  VersionedMessageCodec.parseExactly(
+                      bytes, WorkerProto.ShuffleReadSpec.getDefaultInstance())));
+
   private ShuffleMessageCodec() {}
 
   public static WorkerProto.OpenShuffleRequest encode(OpenShuffleRequest request) {
     return WorkerProto.OpenShuffleRequest.newBuilder()
         .setAttempt(request.attempt())
-        .setReadSpec(encode(request.readSpec()))
+        .setReadSpec(ENCODED_SPECS.of(request.readSpec()))
         .addAllPartitions(each(request.partitions(), ShuffleMessageCodec::encode))
         .setByteLimit(request.byteLimit())
         .setLink(WorkerProto.LinkState.valueOf(request.link().name()))
@@ -34,7 +45,7 @@ public final class ShuffleMessageCodec {
   public static OpenShuffleRequest decode(WorkerProto.OpenShuffleRequest message) {
     return new OpenShuffleRequest(
         message.getAttempt(),
-        decode(message.getReadSpec()),
+        DECODED_SPECS.of(message.getReadSpec()),
         each(message.getPartitionsList(), ShuffleMessageCodec::decode),
         message.getByteLimit(),
         LinkState.valueOf(message.getLink().name()));
@@ -70,7 +81,7 @@ public final class ShuffleMessageCodec {
     range.query().map(ShuffleMessageCodec::encode).ifPresent(message::setQuery);
     return message
         .setAttempt(range.attempt())
-        .setReadSpec(encode(range.readSpec()))
+        .setReadSpec(ENCODED_SPECS.of(range.readSpec()))
         .setPartition(encode(range.partition()))
         .setFrom(range.from())
         .setTo(range.to())
@@ -81,7 +92,7 @@ public final class ShuffleMessageCodec {
   public static ShuffleBlockRange decode(WorkerProto.ShuffleBlockRange message) {
     return new ShuffleBlockRange(
         message.getAttempt(),
-        decode(message.getReadSpec()),
+        DECODED_SPECS.of(message.getReadSpec()),
         decode(message.getPartition()),
         message.getFrom(),
         message.getTo(),

@@ -1,0 +1,50 @@
+# Compiling only what pays
+
+**In short.** The optimizing compiler takes a method when that has run for about as long as compiling it will take. Its share of a short night fell from a third to an eighth.
+
+## The problem
+`night-1` took 349 ms of processor time for a job, with 81% of the machine busy, and the compilers had 32% of that. [Earlier flags](fixed-cost-of-a-job.md#what-the-compilers-still-do) had gained nothing.
+One worker's compilation log had 6,300 optimized compilations with 6 MB of code, and 1,200 traps. No method had over 1.5% of their time. During jobs 401 to 800 there were about 370, of 12 ms each:
+two thirds were a method's first, a fifth followed a trap, and a tenth were running loops, which cost twice as much and are then compiled again with their methods.
+
+The JVM optimizes a loop after 40,000 turns, which take a third of a millisecond. That suits a process that runs one thing for ever, and not one with thousands of kernels that each run now and then.
+
+## How it was measured
+Eight workers of one cluster had different flags, in the shape of `night-1`. The machine had a load of 40 to 130 on 32 cores, so only rows of one table compare. Figures are milliseconds for a job and a worker, and then those of its compilers.
+
+**Earlier trials had been blind.** Jobs gather on few workers, and avoid busy ones, so equal workers differed by a factor of two. With `-Dstowage.spreadJobs=true` each has one slice of every job, and they differ by 5%.
+
+## Thresholds
+Calls; least calls; calls and turns together; and turns of a running loop:
+
+| Optimized after | Compiling, up to job 800 | Jobs 1-400 | 401-800 |
+|---|---|---|---|
+| 5,000; 600; 15,000; 40,000, as the JVM has it | 46 s | 44 + 39 | 29 + 17 |
+| 15,000; 50; 200,000; 1,500,000 | 31 s | 46 + 34 | 33 + 3.6 |
+| The same, and calls are counted up after 16 | 29 s | 45 + 27 | 34 + 2.8 |
+| 50,000; 100; 1,500,000; 5,000,000 | 24 s | 56 + 26 | 46 + 2.6 |
+
+**Part of that was a trap.** The JVM trusts a profile only from a fifth of these counts, so it now ignored most of the trained ones. It compiled quickly, but without knowing any receiver's type, and that code would have stayed slower for good.
+`ProfileMaturityPercentage` restores them:
+
+| 15,000 calls, unless it says otherwise | Traps | Jobs 1-400 | 401-800 | 801-1,200 |
+|---|---|---|---|---|
+| The JVM's thresholds | 438 | 46 + 44 | 29 + 19 | 30 + 5.8 |
+| Trained profiles ignored | 275 | 47 + 28 | 35 + 2.8 | 36 + 1.9 |
+| **Trusted** | 431 | 46 + 41 | 32 + 4.0 | 34 + 3.2 |
+| 40,000 calls | | 47 + 42 | 34 + 4.4 | 35 + 3.0 |
+| No traps for what was never seen | 64 | 53 + 39 | 39 + 5.9 | 42 + 1.6 |
+| No guesses at types, nor two receivers inlined | | 53 + 29 | 35 + 9.4 | 37 + 5.8 |
+
+The price is that more code waits in the tier that profiles, which makes jobs 801 to 1,200 about 2% dearer in all.
+
+## What gained nothing
+| Trial | Jobs 1-400 | 401-800 | Beside |
+|---|---|---|---|
+| All trained methods are compiled at the start, after every class has been initialized. That takes 30 s more. | 42 + 36 | 32 + 10.5 | 39 + 57; 25 + 13 |
+| A cache that was trained on the night itself, as the bound for any better training | 43 + 44 | 28 + 14 | 40 + 50; 28 + 18 |
+| Nine more kinds of job in the training | 46 + 51 | 31 + 6.9 | 47 + 44; 32 + 4.0 |
+| That, trained with the new thresholds, which takes 0.6 of the time | 48 + 37 | 35 + 4.3 | The same |
+| Inlining twice as much, 15 deep | 47 + 48 | 28 + 14 | 43 + 40; 28 + 4.5 |
+
+The first two had the JVM's thresholds, and jobs were not spread. The guess had been that the late compilations were of methods that the training lacks, or that wait for their counts. They are a tail that any workload has.

@@ -100,6 +100,8 @@ public final class AccessCommandExecutor {
           revoke(actor, privileges);
       case AccessCommand.LocationCommand change -> changeLocation(actor, change);
       case AccessCommand.PoolCommand change -> changePool(actor, change);
+      case AccessCommand.SetAuditRetention _ ->
+          requireSuperuser(actor, "change the retention of the audit");
       case AccessCommand.CancelJob(long id, long _) ->
           cancel(job.submission().principal(), jobs.apply(id));
     }
@@ -324,8 +326,8 @@ public final class AccessCommandExecutor {
     List<String> tables =
         privileges.tables().isEmpty() ? List.of(TableGrant.ALL_TABLES) : privileges.tables();
     for (String table : tables) {
-      if (table.equals(TableGrant.ALL_TABLES) || table.equals(Privilege.JOBS)) {
-        requireSuperuser(actor, "grant or revoke on ALL TABLES or system.jobs");
+      if (table.equals(TableGrant.ALL_TABLES) || Privilege.isGrantedSystemTable(table)) {
+        requireSuperuser(actor, "grant or revoke on ALL TABLES or on a system table");
       } else if (Privilege.isOpenByDefault(table)) {
         requireSuperuser(actor, "grant or revoke on the database or the schema public");
       } else {

@@ -195,6 +195,9 @@ public final class AccessControl {
    * Throws if the name is a schema's, or is in public, and the user may not create such objects.
    */
   public void requireRightToName(UserIdentity user, String name) {
+    if (name.equals(Privilege.AUDIT) && !user.equals(UserIdentity.SYSTEM)) {
+      throw readOnly();
+    }
     Optional<String> closed =
         openObjectFor(name).filter(object -> !mayCreateIn(requireUser(user), object));
     if (closed.isPresent()) {
@@ -350,7 +353,7 @@ public final class AccessControl {
   public void recordChange(String user, String table, TableChange change) {
     if (change instanceof TableChange.Drop) {
       forget(table);
-    } else if (!tableExists.test(table)) {
+    } else if (!tableExists.test(table) && !isAudit(table)) {
       giveToCreator(table, user);
     }
   }
@@ -701,7 +704,21 @@ public final class AccessControl {
         || has(user, Privilege.CREATE, openByDefault);
   }
 
+  private boolean isAudit(String key) {
+    return directory.scopedNameOf(key).endsWith(Privilege.AUDIT) && nameOf(key).equals(Privilege.AUDIT);
+  }
+
+  private static StowageException readOnly() {
+    return new StowageException(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
+  }
+
   private boolean hasRight(CatalogUser user, RequiredPrivilege required) {
+    if (isAudit(required.table())) {
+      // Not even a superuser can change it.
+      return user.equals(CatalogUser.SYSTEM)
+          || (required.right() == RequiredPrivilege.Right.SELECT
+              && has(user, Privilege.SELECT, Privilege.AUDIT));
+    }
     if (required.right() == RequiredPrivilege.Right.CREATE
         && Privilege.isOpenByDefault(required.table())) {
       return mayCreateIn(user, required.table());
@@ -740,6 +757,9 @@ public final class AccessControl {
   }
 
   private StowageException denial(CatalogUser user, RequiredPrivilege required) {
+    if (isAudit(required.table()) && required.right() != RequiredPrivilege.Right.SELECT) {
+      return readOnly();
+    }
     Optional<String> closedSchema = closedSchema(user, required);
     String key = closedSchema.orElse(required.table());
     String name = nameOf(key);

@@ -1,5 +1,6 @@
 package io.stowage.catalog.access;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.PastTableName;
@@ -57,8 +58,9 @@ public record SystemTableVisibility(
     return readable.isEmpty();
   }
 
+  /** The stored part of the audit is listed nowhere, since nobody can do anything with it. */
   public boolean includes(String table) {
-    return covers(tables, table);
+    return covers(tables, table) && !table.equals(Privilege.AUDIT);
   }
 
   /**

@@ -15,16 +15,28 @@ import java.util.stream.Collectors;
  * @param target the table that it writes or drops
  * @param views the version of each view that it reads tables through, by name
  * @param subpartition the value of the only one that it replaces or drops
+ * @param unpinned what else it reads: URLs, Iceberg tables, and the audit
  */
 public record JobReadWriteSet(
     List<TableVersionAssumption> assumptions,
     Optional<String> target,
     JobPurpose purpose,
     Map<String, Long> views,
-    Optional<String> subpartition) {
+    Optional<String> subpartition,
+    List<String> unpinned) {
   public JobReadWriteSet {
+    unpinned = List.copyOf(unpinned);
     assumptions = List.copyOf(assumptions);
     views = Map.copyOf(views);
+  }
+
+  public JobReadWriteSet(
+      List<TableVersionAssumption> assumptions,
+      Optional<String> target,
+      JobPurpose purpose,
+      Map<String, Long> views,
+      Optional<String> subpartition) {
+    this(assumptions, target, purpose, views, subpartition, List.of());
   }
 
   public JobReadWriteSet(
@@ -56,7 +68,17 @@ public record JobReadWriteSet(
         target,
         purpose,
         expanded.stream().collect(Collectors.toMap(View::name, View::version)),
-        subpartition);
+        subpartition,
+        unpinned);
+  }
+
+  public JobReadWriteSet withUnpinned(List<String> sources) {
+    return new JobReadWriteSet(assumptions, target, purpose, views, subpartition, sources);
+  }
+
+  /** Whether it reads anything of which the audit must know. */
+  public boolean readsRows() {
+    return !assumptions.isEmpty() || !unpinned.isEmpty();
   }
 
   /** Whether the job reads a part of this second layout. */

@@ -53,6 +53,9 @@ public record JobSubmission(
   /** A setting that names the role as which the user has sent the job. */
   public static final String ROLE = "role";
 
+  /** A setting with the user's own label for the job. */
+  public static final String QUERY_TAG = "query_tag";
+
   private static final String POOL = "pool";
 
   public JobSubmission {
@@ -80,6 +83,10 @@ public record JobSubmission(
   /** The pool that its user was in when the catalog recorded it. */
   public String pool() {
     return settings.getOrDefault(POOL, ResourcePool.DEFAULT.name());
+  }
+
+  public String queryTag() {
+    return settings.getOrDefault(QUERY_TAG, "");
   }
 
   public JobSubmission inPool(String pool) {
@@ -200,7 +207,7 @@ public record JobSubmission(
         scope);
   }
 
-  static String prefix(String text, int chars) {
+  public static String prefix(String text, int chars) {
     if (text.length() <= chars) {
       return text;
     }

@@ -1,5 +1,7 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.audit.AuditStatus;
+import io.stowage.catalog.audit.AuditPage;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -346,6 +348,15 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** Asks the record of nights, as one user. */
   record ReadNights(UserIdentity user, NightCall call) implements CatalogQuery<NightReply> {}
+
+  /**
+   * A page of the audit's records that the catalog holds. {@link ReadTables} checks the right to it.
+   *
+   * @param before the first id of the last page's last record, or the greatest number
+   */
+  record ListAudit(long before) implements CatalogQuery<AuditPage> {}
+
+  record ReadAuditStatus() implements CatalogQuery<AuditStatus> {}
 
   /** The backups that are kept, oldest first. */
   record ListBackups() implements CatalogQuery<List<BackupSummary>> {}

@@ -235,8 +235,8 @@ public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
       implements JobCatalogCommand<ClaimReply> {}
 
   /**
-   * Finds the job that has a user's key. It changes nothing, but is a command because a key expires
-   * by the catalog's time, which only commands are given.
+   * Finds the job that has a user's key. It is a command because a key expires by the catalog's
+   * time, which only commands are given, and because the audit records the rows that it hands out.
    */
   record FindKeyHolder(UserIdentity user, String key)
       implements JobCatalogCommand<Optional<KeyHolder>> {}

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.model.schema.ObjectIds;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
@@ -79,11 +80,11 @@ public final class Namespace {
 
   /** The name of a key, unless it is hidden from this session. */
   public Optional<String> nameOf(String key) {
-    return Optional.of(objects.directory().nameOf(key)).filter(name -> keyOf(name).equals(key));
+    return Optional.of(objects.directory().nameOf(key)).filter(name -> keyOf(name).equals(key) || key.equals(Privilege.AUDIT));
   }
 
   /** Empty if the session sees no such object. */
-  Optional<String> nameOfId(long id) {
+  public Optional<String> nameOfId(long id) {
     return LongStream.of(scope.transaction(), scope.temporary(), 0)
         .mapToObj(workspace -> StorageKeys.of(workspace, id))
         .filter(objects.directory()::hasKey)
@@ -286,10 +287,18 @@ public final class Namespace {
   }
 
   String referenceTo(String name) {
-    return StorageKeys.referenceTo(name, idOf(name));
+    return StorageKeys.referenceTo(name, idForViews(name));
+  }
+
+  /** Views know a system table by its name, whether or not a part of it is stored. */
+  long idForViews(String name) {
+    return name.equals(Privilege.AUDIT) ? ObjectIds.NONE : idOf(name);
   }
 
   List<View> viewsReferringTo(String reference) {
+    if (!objects.definitions().hasReaders(reference)) {
+      return List.of();
+    }
     return objects
         .definitions()
         .readersOf(reference)

@@ -73,6 +73,10 @@ public final class ObjectDefinitionStore {
     return readers.get(reference).stream();
   }
 
+  boolean hasReaders(String reference) {
+    return readers.containsKey(reference);
+  }
+
   long bytes() {
     return bytes;
   }

@@ -130,7 +130,7 @@ public record ReceiptWriter(Namespace names) {
     return publishing(
         job,
         begun,
-        change instanceof TableChange.Drop ? withDependents(job, List.of(target)) : List.of(target),
+        changedBy(job, target, change),
         change instanceof TableChange.Append append
                 && begun.extent().equals(WriteExtent.APPEND.toString())
             ? subpartitionsOf(append)
@@ -162,13 +162,16 @@ public record ReceiptWriter(Namespace names) {
             || type.kind() == DataType.Kind.TIMESTAMP;
   }
 
-  /** Likewise for a command that the catalog executes itself. */
-  public JobRecord executing(JobRecord job, SchemaCommand command) {
-    if (ReceiptRequest.of(job.submission()).isEmpty()) {
-      return job;
-    }
-    Collection<String> changed =
-        switch (command) {
+  /** The objects that a job's change to its target would change. */
+  public Collection<String> changedBy(JobRecord job, String target, TableChange change) {
+    return change instanceof TableChange.Drop
+        ? withDependents(job, List.of(target))
+        : List.of(target);
+  }
+
+  /** The objects that a command would change. */
+  public Collection<String> changedBy(JobRecord job, SchemaCommand command) {
+    return switch (command) {
           case SchemaCommand.CommitTransaction _ ->
               names.transaction().map(open -> List.copyOf(open.names())).orElse(List.of());
           case SchemaCommand.DropObjects _, SchemaCommand.PurgeTables _ ->
@@ -179,6 +182,14 @@ public record ReceiptWriter(Namespace names) {
                   .toList();
           default -> command.objects();
         };
+  }
+
+  /** As {@link #committing}, for a command that the catalog executes itself. */
+  public JobRecord executing(JobRecord job, SchemaCommand command) {
+    if (ReceiptRequest.of(job.submission()).isEmpty()) {
+      return job;
+    }
+    Collection<String> changed = changedBy(job, command);
     String extent =
         command instanceof SchemaCommand.CommitTransaction ? JobReceipt.COMMIT : extentOf(job);
     long at = names.objects().sequence().getAsLong();

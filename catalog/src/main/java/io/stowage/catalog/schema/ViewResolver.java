@@ -25,7 +25,7 @@ record ViewResolver(Namespace names) {
   private ObjectDefinition.InputIds idsOf(View.Input input) {
     Function<String, ColumnIds.ColumnId> idOf = columnIdsOf(input.relation()).ids();
     return new ObjectDefinition.InputIds(
-        names.idOf(input.relation()),
+        names.idForViews(input.relation()),
         input.columns().stream()
             .map(column -> idOf.apply(column.presentName().orElse("")))
             .toList());

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobPurpose;
@@ -47,6 +48,7 @@ final class AttemptCommitter {
   private final JobRecordStore jobStore;
   private final AccessControl accessControl;
   private final WorkspaceRegistry workspaces;
+  private final AuditRecorder audit;
   private final JobEnder ender;
   private final UserQuotaChecker quotas;
   private final NightRecorder nights;
@@ -59,6 +61,7 @@ final class AttemptCommitter {
     jobStore = stores.jobStore();
     accessControl = stores.accessControl();
     workspaces = stores.workspaces();
+    audit = stores.audit();
     this.ender = ender;
     quotas = stores.quotas();
     nights = stores.nights();
@@ -160,6 +163,7 @@ final class AttemptCommitter {
                 .requireRoomFor(
                     job.submission().principal().currentName(), target, change, versions));
     JobRecord receipted = new ReceiptWriter(editor.names()).committing(job, name, change);
+    Runnable noteInAudit = audit.prepareForCommit(job, name, change, version, editor.names(), now);
     nights.beforeChange(receipted, name, change);
     var _ = sequence.next();
     nodes.fixPlacement();
@@ -180,6 +184,7 @@ final class AttemptCommitter {
           before.orElseThrow(), tables.table(key).orElseThrow(), sequence::next);
     }
     updateDependents.run();
+    noteInAudit.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
       accessControl.recordBounds(
           job.submission().principal().currentName(),

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobAttempt;
@@ -44,6 +45,7 @@ final class AttemptStarter {
   private final JobRecordStore jobStore;
   private final AccessControl accessControl;
   private final WorkspaceRegistry workspaces;
+  private final AuditRecorder audit;
   private final AttemptRegistry attempts;
 
   AttemptStarter(CatalogStores stores, AttemptRegistry attempts) {
@@ -54,6 +56,7 @@ final class AttemptStarter {
     jobStore = stores.jobStore();
     accessControl = stores.accessControl();
     workspaces = stores.workspaces();
+    audit = stores.audit();
     this.attempts = attempts;
   }
 
@@ -103,6 +106,7 @@ final class AttemptStarter {
     attempts.open(attempt);
     live.ifPresent(attempts::close);
     jobStore.update(new ReceiptWriter(names).begun(job.running(attempt), readWriteSet));
+    audit.noteBegun(job.running(attempt), readWriteSet, names, now);
     return begun(job, attempt, readWriteSet);
   }
 

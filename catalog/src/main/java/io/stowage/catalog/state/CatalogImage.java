@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditLog;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
@@ -61,7 +62,7 @@ public final class CatalogImage {
           JobHistoryImage.EMPTY,
           Map.of(),
           HistoryImage.EMPTY,
-          new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of(), new PagedSortedMap()));
+          new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of(), new PagedSortedMap(), AuditLog.Image.EMPTY));
 
   private static final JobFailure FORGOTTEN_OUTCOME =
       new JobFailure(
@@ -110,14 +111,15 @@ public final class CatalogImage {
   }
 
   /**
-   * The names of all objects, the schemas, views and comments, the sessions' workspaces, and the
-   * nights.
+   * The names of all objects, the schemas, views and comments, the sessions' workspaces, the
+   * nights and the audit.
    */
   record SchemaImage(
       ObjectDirectory.Image directory,
       List<ObjectDefinition> definitions,
       List<Workspace.WorkspaceImage> workspaces,
-      PagedSortedMap nights) {}
+      PagedSortedMap nights,
+      AuditLog.Image audit) {}
 
   final ImageHeader head;
   final List<JobRecord> unfinished;

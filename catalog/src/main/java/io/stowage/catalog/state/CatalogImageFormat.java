@@ -1,5 +1,8 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditLog;
+import java.util.function.BiFunction;
+import com.google.protobuf.ByteString;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
 import com.google.protobuf.CodedInputStream;
@@ -58,6 +61,9 @@ final class CatalogImageFormat {
       new ProtoCodec<>(
           HistoryImage.WorkerHoldings.class, ImageProto.WorkerHoldings.getDefaultInstance());
 
+  private static final ProtoCodec<AuditLog.Head, ImageProto.AuditHead> AUDIT =
+      new ProtoCodec<>(AuditLog.Head.class, ImageProto.AuditHead.getDefaultInstance());
+
   private static final int NAMES_PER_PART = 1000;
   private static final int BUFFER_BYTES = 1 << 16;
 
@@ -94,13 +100,25 @@ final class CatalogImageFormat {
       out.writeMessageNoTag(
           ImagePart.newBuilder().setWorkspace(WORKSPACE.toMessage(workspace)).build());
     }
-    for (Iterator<byte[]> pages = image.schemas.nights().pages(); pages.hasNext(); ) {
+    writePages(image.schemas.nights(), ImagePart.Builder::setNightPage, out);
+    AuditLog.Image audit = image.schemas.audit();
+    if (!audit.head().equals(AuditLog.Head.EMPTY)) {
       out.writeMessageNoTag(
-          ImagePart.newBuilder()
-              .setNightPage(UnsafeByteOperations.unsafeWrap(pages.next()))
-              .build());
+          ImagePart.newBuilder().setAuditHead(AUDIT.toMessage(audit.head())).build());
     }
+    writePages(audit.blocks(), ImagePart.Builder::setAuditPage, out);
     out.flush();
+  }
+
+  private static void writePages(
+      PagedSortedMap map,
+      BiFunction<ImagePart.Builder, ByteString, ImagePart.Builder> field,
+      CodedOutputStream out)
+      throws IOException {
+    for (Iterator<byte[]> pages = map.pages(); pages.hasNext(); ) {
+      ByteString page = UnsafeByteOperations.unsafeWrap(pages.next());
+      out.writeMessageNoTag(field.apply(ImagePart.newBuilder(), page).build());
+    }
   }
 
   /** In the head, each grant would repeat its object's key, and so would its copy in memory. */
@@ -118,12 +136,7 @@ final class CatalogImageFormat {
 
   private static void writeTableHistory(HistoryImage history, CodedOutputStream out)
       throws IOException {
-    for (Iterator<byte[]> pages = history.pages().pages(); pages.hasNext(); ) {
-      out.writeMessageNoTag(
-          ImagePart.newBuilder()
-              .setHistoryPage(UnsafeByteOperations.unsafeWrap(pages.next()))
-              .build());
-    }
+    writePages(history.pages(), ImagePart.Builder::setHistoryPage, out);
     for (KeptFileGroup kept : history.unpacked()) {
       out.writeMessageNoTag(ImagePart.newBuilder().setUnpackedKeptFiles(kept.toImage()).build());
     }
@@ -156,6 +169,8 @@ final class CatalogImageFormat {
     var tables = new TableVersionSetFormat.Decoder();
     var pages = new PagedSortedMap.Loader();
     var nights = new PagedSortedMap.Loader();
+    AuditLog.Head audit = AuditLog.Head.EMPTY;
+    var auditBlocks = new PagedSortedMap.Loader();
     List<KeptFileGroup> unpacked = new ArrayList<>();
     HistoryImage.WorkerHoldings holdings = HistoryImage.EMPTY.holdings();
     long lastId = 0;
@@ -185,6 +200,8 @@ final class CatalogImageFormat {
         }
         case HISTORY_PAGE -> pages.add(part.getHistoryPage().toByteArray());
         case NIGHT_PAGE -> nights.add(part.getNightPage().toByteArray());
+        case AUDIT_HEAD -> audit = AUDIT.fromMessage(part.getAuditHead());
+        case AUDIT_PAGE -> auditBlocks.add(part.getAuditPage().toByteArray());
         case HOLDINGS -> holdings = HOLDINGS.fromMessage(part.getHoldings());
         case UNPACKED_KEPT_FILES ->
             unpacked.add(KeptFileGroup.fromImage(part.getUnpackedKeptFiles()));
@@ -199,7 +216,7 @@ final class CatalogImageFormat {
     }
     var schemas =
         new CatalogImage.SchemaImage(
-            new ObjectDirectory.Image(lastId, ids), definitions, workspaces, nights.build());
+            new ObjectDirectory.Image(lastId, ids), definitions, workspaces, nights.build(), new AuditLog.Image(audit, auditBlocks.build()));
     return new CatalogImage(
         head.withGrants(grants),
         jobs,

@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditLog;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
@@ -80,6 +81,7 @@ final class CatalogQueryProcessor {
   private final ReplicaTracker replicas;
   private final MaintenanceSearches searches;
   private final NightStore nights;
+  private final AuditLog audit;
   private final Supplier<Optional<CatalogOrigin>> origin;
 
   CatalogQueryProcessor(
@@ -100,6 +102,7 @@ final class CatalogQueryProcessor {
     this.replicas = replicas;
     this.searches = searches;
     nights = stores.nights().store();
+    audit = stores.audit().log();
   }
 
   Supplier<?> prepare(CatalogQuery<?> query, SessionScope scope, BooleanSupplier left) {
@@ -175,6 +178,11 @@ final class CatalogQueryProcessor {
           ready(new ReceiptWriter(names).stateOf(name));
       case CatalogQuery.ReadNights read ->
           new NightCallProcessor(nights, workspaces, read.user()).prepare(read.call());
+      case CatalogQuery.ListAudit(long before) -> {
+        AuditLog.Image log = audit.image();
+        yield () -> log.pageBefore(before);
+      }
+      case CatalogQuery.ReadAuditStatus() -> audit.image()::status;
       case CatalogQuery.ReadJob(long id) -> jobStore.show(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
       case CatalogQuery.ListJobs page -> jobStore.page(page);

@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditLog;
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.night.NightCallProcessor;
@@ -77,6 +79,7 @@ public final class CatalogState {
   private final ClusterRestorer restorer;
   private final NightStore nights;
   private final ReadQueue reads = new ReadQueue();
+  private final AuditRecorder audit;
 
   /** The backups that this member is serving. It is no part of the replicated state. */
   private final Map<Long, Optional<CatalogImage>> awaitedImages = new ConcurrentHashMap<>();
@@ -133,6 +136,7 @@ public final class CatalogState {
     jobStore =
         new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
     stagedFiles = new StagedFileStore(image.stagedFiles);
+    audit = new AuditRecorder(new AuditLog(image.schemas.audit()), nodes::clusterVersion);
     var stores =
         new CatalogStores(
             sequence,
@@ -142,7 +146,8 @@ public final class CatalogState {
             jobStore,
             stagedFiles,
             garbageHints,
-            new NightRecorder(nights, workspaces));
+            new NightRecorder(nights, workspaces),
+            audit);
     attempts = new AttemptRegistry(stores);
     ender = new JobEnder(stores, attempts);
     takeovers = new JobTakeovers(stores, attempts, ender);
@@ -193,7 +198,8 @@ public final class CatalogState {
             directory.image(),
             List.copyOf(definitions.all().values()),
             workspaces.image(),
-            nights.image()));
+            nights.image(),
+            audit.log().image()));
   }
 
   /**
@@ -231,11 +237,13 @@ public final class CatalogState {
     return reply;
   }
 
-  private int applyToReplicas(ReplicaCatalogCommand command, long now) {
-    int affected = replicas.apply(command, now);
+  private int applyToReplicas(ReplicaCatalogCommand command, CatalogTime now) {
+    int affected = replicas.apply(command, now.millis());
     if (command instanceof ReplicaCatalogCommand.PinBackup(long backup) && affected > 0) {
+      audit.noteBackup("", "backup", now);
       takeAwaitedImage(backup);
     } else if (command instanceof ReplicaCatalogCommand.PinNamedBackup named && affected > 0) {
+      audit.noteBackup(named.name(), "backup", now);
       takeAwaitedImage(named.backup());
     }
     return affected;
@@ -276,7 +284,7 @@ public final class CatalogState {
         switch ((CatalogCommand<?>) command) {
           case JobCatalogCommand<?> job -> applyToJobs(job, now);
           case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
-          case ReplicaCatalogCommand copy -> applyToReplicas(copy, now.millis());
+          case ReplicaCatalogCommand copy -> applyToReplicas(copy, now);
           case RestoreCatalogCommand step -> restorer.apply(step, now);
           case HistoryCatalogCommand.ExpireHistory _ -> objects.history().retention().expire(now);
           case HistoryCatalogCommand.EvictVersions(List<Long> serials) ->
@@ -471,6 +479,7 @@ public final class CatalogState {
   synchronized void settleAfterRestore(CatalogTime now) {
     tables.unpinVersions(List.of());
     objects.history().begin(now);
+    audit.noteBackup("", "restore", now);
   }
 
   private ClusterMigration migration(long now) {

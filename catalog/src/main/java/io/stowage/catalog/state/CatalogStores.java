@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.night.NightRecorder;
@@ -16,7 +17,8 @@ record CatalogStores(
     JobRecordStore jobStore,
     StagedFileStore stagedFiles,
     GarbageHintLog garbageHints,
-    NightRecorder nights) {
+    NightRecorder nights,
+    AuditRecorder audit) {
   ObjectDirectory directory() {
     return objects.directory();
   }

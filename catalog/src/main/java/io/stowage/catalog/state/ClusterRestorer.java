@@ -137,6 +137,8 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
       stores.objects().history().adoptRowChanges(image.tableHistory, image.lineages.keySet());
     }
     stores.nights().store().adopt(image.schemas.nights());
+    stores.audit().log().adopt(image.schemas.audit());
+    stores.audit().noteBackup(finish.url().orElse(""), "restore", now);
     stores.objects().history().begin(now);
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
     finish.url().ifPresent(url -> noteCopies(image, url, restore, now));

@@ -1,5 +1,8 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.audit.AuditRecorder;
+import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.UsableLocation;
 import io.stowage.catalog.job.JobAttempt;
@@ -32,6 +35,7 @@ final class JobCommandProcessor {
   private final JobRecordStore jobStore;
   private final AccessControl accessControl;
   private final WorkspaceRegistry workspaces;
+  private final AuditRecorder audit;
   private final StagedFileStore stagedFiles;
   private final AttemptRegistry attempts;
   private final JobEnder ender;
@@ -51,6 +55,7 @@ final class JobCommandProcessor {
     nodes = stores.nodes();
     accessControl = stores.accessControl();
     workspaces = stores.workspaces();
+    audit = stores.audit();
     stagedFiles = stores.stagedFiles();
     this.attempts = attempts;
     this.ender = ender;
@@ -69,7 +74,7 @@ final class JobCommandProcessor {
           arrivals.stream().map(newJob -> intake.addJobOfBatch(newJob, now)).toList();
       case JobCatalogCommand.Begin begin -> starter.begin(begin, now);
       case JobCatalogCommand.Commit commit -> committer.commit(commit, now);
-      case JobCatalogCommand.StartPublishing start -> startPublishing(start);
+      case JobCatalogCommand.StartPublishing start -> startPublishing(start, now);
       case JobCatalogCommand.StageFiles page ->
           attempts.liveAttempts().containsKey(page.attempt())
               && stagedFiles.add(page, workspaces.memory().capacity());
@@ -90,17 +95,22 @@ final class JobCommandProcessor {
           Math.max(0, now.earliest() - jobStore.get(job).submittedAt());
       case JobCatalogCommand.ReportCrash crash -> takeovers.reportCrash(crash, now);
       case JobCatalogCommand.FindKeyHolder(UserIdentity user, String key) ->
-          jobStore
-              .holderOf(user, key, now)
-              .map(
-                  holder ->
-                      jobStore.withResults(
-                          holder, workspaces.namespaceOf(SessionScope.NONE).objects()));
+          findKeyHolder(user, key, now);
       case JobCatalogCommand.ClaimKey claim -> intake.claim(claim, now);
       case JobCatalogCommand.WatchKey watch -> oldKeys.watch(watch, now);
       case JobCatalogCommand.HoldFailure hold ->
           workspaces.holdFailure(hold.transaction(), hold.failure());
     };
+  }
+
+  private Optional<KeyHolder> findKeyHolder(UserIdentity user, String key, CatalogTime now) {
+    Namespace names = workspaces.namespaceOf(SessionScope.NONE);
+    Optional<KeyHolder> found =
+        jobStore
+            .holderOf(user, key, now)
+            .map(holder -> jobStore.withResults(holder, names.objects()));
+    found.ifPresent(holder -> audit.noteRepeat(user, holder, names, now));
+    return found;
   }
 
   private boolean holdWriters(JobCatalogCommand.HoldWriters command, CatalogTime now) {
@@ -119,7 +129,7 @@ final class JobCommandProcessor {
     return false;
   }
 
-  private JobRecord startPublishing(JobCatalogCommand.StartPublishing command) {
+  private JobRecord startPublishing(JobCatalogCommand.StartPublishing command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     Publication publication = command.publication();
     if (job.ended() || !job.owner().equals(command.owner())) {
@@ -142,6 +152,7 @@ final class JobCommandProcessor {
                 ? new ReceiptWriter(workspaces.namespaceOf(job.submission())).exporting(started)
                 : started);
         nights.noteExporting(jobStore.get(job.id()));
+        audit.noteExport(job, publication, now);
       }
     }
     return jobStore.get(job.id());

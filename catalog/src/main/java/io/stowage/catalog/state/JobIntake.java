@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditRecorder;
+import java.util.OptionalLong;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
@@ -47,6 +49,7 @@ final class JobIntake {
   private final JobRecordStore jobStore;
   private final AccessControl accessControl;
   private final WorkspaceRegistry workspaces;
+  private final AuditRecorder audit;
   private final JobEnder ender;
   private final AttemptStarter starter;
   private final AttemptCommitter commits;
@@ -61,6 +64,7 @@ final class JobIntake {
     jobStore = stores.jobStore();
     accessControl = stores.accessControl();
     workspaces = stores.workspaces();
+    audit = stores.audit();
     this.ender = ender;
     this.starter = starter;
     this.commits = commits;
@@ -222,7 +226,7 @@ final class JobIntake {
                       JobSubmission _,
                       SchemaCommand command,
                       NameResolution _) ->
-                  runAtOnce(job, () -> runSchemaCommand(job, command), now);
+                  runAtOnce(job, () -> runSchemaCommand(job, command, now), now);
               case JobCatalogCommand.RecordFailure(JobSubmission _, JobFailure failure) ->
                   new SubmitReply.Recorded(
                       ender.end(
@@ -239,13 +243,15 @@ final class JobIntake {
             });
   }
 
-  private void runSchemaCommand(JobRecord job, SchemaCommand command) {
+  private void runSchemaCommand(JobRecord job, SchemaCommand command, CatalogTime now) {
     Namespace names = workspaces.namespaceOf(job.submission());
     JobRecord receipted = new ReceiptWriter(names).executing(job, command);
     jobStore.update(receipted);
+    Runnable noteInAudit = audit.prepareForCommand(job, command, names, now);
     nights.beforeCommand(receipted, command);
     new SchemaCommandExecutor(names, job.submission().principal(), quotas::requireRoomToShare)
         .execute(command);
+    noteInAudit.run();
   }
 
   private void runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {
@@ -269,6 +275,10 @@ final class JobIntake {
         .onKeys(accessCommand, command -> executor.requireAllowed(command, job))
         .ifPresent(
             command -> users.withoutOwnConflict(command, () -> executor.execute(command, job)));
+    if (accessCommand instanceof AccessCommand.SetAuditRetention(OptionalLong millis)) {
+      audit.log().setRetention(millis);
+    }
+    audit.noteRights(job, accessCommand, now);
     new HistoryRightsUpdater(editor).apply(accessCommand);
     if (!accessCommand.objects().isEmpty() || accessCommand instanceof AccessCommand.ReplaceUser) {
       ender.noteIfPrivate(job);
@@ -341,6 +351,7 @@ final class JobIntake {
                 _ ->
                     quotas.refusalOfKey(
                         user, submission.fingerprint(), workspaces.memory().capacity()))
+            .or(() -> audit.log().refusal().filter(_ -> !user.superuser()))
             .or(() -> nights.admit(job, now));
     return refusal.isPresent()
         ? ender.end(job, JobState.REFUSED, refusal, JobMetrics.NONE, now)
@@ -349,6 +360,11 @@ final class JobIntake {
 
   ClaimReply claim(JobCatalogCommand.ClaimKey claim, CatalogTime now) {
     var _ = accessControl.requireLogin(claim.sending().principal());
-    return claims.claim(claim, now);
+    ClaimReply reply = claims.claim(claim, now);
+    if (reply instanceof ClaimReply.Taken(KeyHolder holder)) {
+      JobSubmission sending = claim.sending();
+      audit.noteRepeat(sending.principal(), holder, workspaces.namespaceOf(sending), now);
+    }
+    return reply;
   }
 }

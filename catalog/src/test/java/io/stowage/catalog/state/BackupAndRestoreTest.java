@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.audit.AuditRecord;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -30,6 +31,16 @@ class BackupAndRestoreTest {
   private final CatalogTestDriver s = new CatalogTestDriver(catalog, 2);
   private final FileId first = s.write("t", w(0), w(1));
   private final CatalogTestDriver fresh = new CatalogTestDriver(new ReplayCheckingCatalog(), 2);
+
+  @Test
+  void aRestoredCatalogGoesOnWithTheAuditOfItsBackup() {
+    catalog.state = new CatalogState(backUp(1, "nightly", false).restoredAt(catalog.now));
+
+    assertThat(catalog.call(new CatalogQuery.ListAudit(Long.MAX_VALUE)).records().reversed())
+        .flatExtracting(AuditRecord::accesses)
+        .extracting(access -> access.object() + " " + access.detail())
+        .containsExactly("t replace", "nightly backup", " restore");
+  }
 
   @Test
   void aCopyHasItsNameFromItsFirstCommand() {

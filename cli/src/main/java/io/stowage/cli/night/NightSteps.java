@@ -41,7 +41,7 @@ final class NightSteps {
   /** They tell of the cluster or its past, which no mending makes untrue. */
   private static final Pattern NOT_OF_OBJECTS =
       Pattern.compile(
-          "system\\.(backups|job_receipts|jobs|load_history|locations|night_steps|nights|nodes|plans|pool_users|pools|repairs|stages|users|worker_load)");
+          "system\\.(audit|audit_status|backups|job_receipts|jobs|load_history|locations|night_steps|nights|nodes|plans|pool_users|pools|repairs|stages|users|worker_load)");
 
   private final NightSeries series;
   private final List<NightMember> members = new ArrayList<>();

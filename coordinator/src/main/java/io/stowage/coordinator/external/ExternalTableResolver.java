@@ -1,5 +1,6 @@
 package io.stowage.coordinator.external;
 
+import java.util.function.Function;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -212,12 +213,21 @@ public final class ExternalTableResolver {
 
   /** The URLs of the opened files as they were written, and the locations of Iceberg tables. */
   public List<String> sources() {
+    return sources(parts -> parts.getFirst());
+  }
+
+  /** Likewise, with the whole names of Iceberg tables. */
+  public List<String> openedNames() {
+    return sources(parts -> String.join(".", parts));
+  }
+
+  private List<String> sources(Function<List<String>, String> ofIcebergTable) {
     return opened.keySet().stream()
         .flatMap(name -> ExternalTableName.parse(name).stream())
         .flatMap(
             call ->
                 call.function().equals(ExternalTableName.READ_ICEBERG)
-                    ? call.urls().stream().limit(1)
+                    ? Stream.of(ofIcebergTable.apply(call.urls()))
                     : call.urls().stream().map(ExternalUrls::literal))
         .distinct()
         .sorted()

@@ -24,8 +24,8 @@ import java.util.Optional;
 
 /**
  * Runs a query that reads system tables. Such a query is not a job: it bypasses the job queue and
- * outside a transaction writes nothing to the catalog's log. It pins no files, so one that turns
- * out to read an ordinary table too ends with {@link AttemptOutcome.NeedsPins}.
+ * outside a transaction writes nothing to the catalog's log. It pins no files and is not in the
+ * audit, so one that turns out to read other rows too ends with {@link AttemptOutcome.NeedsPins}.
  */
 record SystemTableQuery(
     CoordinatorContext context,
@@ -62,7 +62,7 @@ record SystemTableQuery(
             monitor.metrics().excludedFromPlanningTime(context.catalogFor(session)),
             session.user(),
             frozen -> plan(settings, reader, frozen));
-    if (!planned.readWriteSet().assumptions().isEmpty()) {
+    if (planned.readWriteSet().readsRows()) {
       return new AttemptOutcome.NeedsPins();
     }
     List<String> stale = changedViews(planned.readWriteSet().views());

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.node;
 
+import io.stowage.coordinator.maintenance.AuditJobGenerator;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -304,6 +305,8 @@ public final class CoordinatorNode implements AutoCloseable {
     return Map.of(
         "compaction",
         new CompactionJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
+        "archiving the audit",
+        new AuditJobGenerator(catalog),
         "splitting range partitions",
         new RangeGrowthJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "regrouping tables",

@@ -90,7 +90,7 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case AccessCommand.ChangeLocationGrants change -> change.revoke() ? "REVOKE" : "GRANT";
       case AccessCommand.ChangeMemberships change -> change.revoke() ? "REVOKE ROLE" : "GRANT ROLE";
       case AccessCommand.ChangeDefaultPrivileges _ -> "ALTER DEFAULT PRIVILEGES";
-      case AccessCommand.SetOwner _ -> "ALTER TABLE";
+      case AccessCommand.SetOwner _, AccessCommand.SetAuditRetention _ -> "ALTER TABLE";
       case AccessCommand.GrantPrivileges _ -> "GRANT";
       case AccessCommand.RevokePrivileges _ -> "REVOKE";
       case AccessCommand.CreatePool _ -> "CREATE POOL";

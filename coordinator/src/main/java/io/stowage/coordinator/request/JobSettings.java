@@ -33,7 +33,8 @@ public record JobSettings(
     SqlTimeZone timeZone,
     Optional<Duration> timeout,
     JobUrgency urgency,
-    Optional<ReceiptRequest> receipt) {
+    Optional<ReceiptRequest> receipt,
+    String queryTag) {
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
@@ -51,7 +52,8 @@ public record JobSettings(
         SqlTimeZone.UTC,
         Optional.empty(),
         JobUrgency.NORMAL,
-        Optional.empty());
+        Optional.empty(),
+        "");
   }
 
   public JobSettings withKey(Optional<String> other) {
@@ -69,7 +71,8 @@ public record JobSettings(
         timeZone,
         timeout,
         urgency,
-        receipt);
+        receipt,
+        queryTag);
   }
 
   public JobSettings within(SessionScope otherScope, NameResolution otherResolution) {
@@ -87,7 +90,8 @@ public record JobSettings(
         timeZone,
         timeout,
         urgency,
-        receipt);
+        receipt,
+        queryTag);
   }
 
   /** The resolution, with only the names to check that this statement uses. */

@@ -184,7 +184,8 @@ public final class JobSubmissionCodec {
             Optional.ofNullable(settings.get(TIMEOUT_MILLIS))
                 .map(millis -> Duration.ofMillis(Long.parseLong(millis))),
             urgencyOf(submission),
-            ReceiptRequest.of(submission));
+            ReceiptRequest.of(submission),
+            submission.queryTag());
     List<ParameterValue> parameters =
         ParameterValue.describedAs(
             KeyContext.describedTypesOf(submission.fingerprint(), submission.text())
@@ -292,6 +293,9 @@ public final class JobSubmissionCodec {
                 ENGINE,
                 jobSettings.engine()));
     jobSettings.user().role().ifPresent(role -> settings.put(JobSubmission.ROLE, role));
+    if (!jobSettings.queryTag().isEmpty()) {
+      settings.put(JobSubmission.QUERY_TAG, jobSettings.queryTag());
+    }
     if (jobSettings.incremental() != IncrementalMode.ON) {
       settings.put(INCREMENTAL, jobSettings.incremental().name().toLowerCase(Locale.ROOT));
     }

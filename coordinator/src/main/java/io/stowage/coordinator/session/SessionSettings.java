@@ -324,7 +324,8 @@ final class SessionSettings {
         new JobUrgency(
             JobPriority.ofSetting(get(SettingDefinition.PRIORITY)),
             SettingDefinition.instantOf(get(SettingDefinition.DEADLINE))),
-        ReceiptRequest.parse(get(SettingDefinition.JOB_RECEIPT)));
+        ReceiptRequest.parse(get(SettingDefinition.JOB_RECEIPT)),
+        get(SettingDefinition.QUERY_TAG));
   }
 
   String get(SettingDefinition setting) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.error.SqlState;
@@ -31,6 +32,7 @@ record SettingDefinition(
     boolean reported,
     Function<String, Optional<String>> canonical,
     String expected) {
+  private static final int MOST_TAG_CHARS = 256;
   private static final Pattern TIME = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|)");
 
   // The planners blind and naive gain no speed, and are there to compare with: in the demo, blind
@@ -60,6 +62,13 @@ record SettingDefinition(
               Optional.of(text)
                   .filter(_ -> text.isEmpty() || ReceiptRequest.parse(text).isPresent()),
           "what stowage run gives it");
+  static final SettingDefinition QUERY_TAG =
+      new SettingDefinition(
+          JobSubmission.QUERY_TAG,
+          "",
+          false,
+          text -> Optional.of(text).filter(_ -> text.length() <= MOST_TAG_CHARS),
+          "up to %d characters".formatted(MOST_TAG_CHARS));
   static final SettingDefinition PRIORITY = oneOf("priority", "normal", "low", "high");
   static final SettingDefinition DEADLINE =
       new SettingDefinition(
@@ -114,6 +123,7 @@ record SettingDefinition(
           JOB_KEY,
           JOB_RECEIPT,
           JOB_KEY_SCOPE,
+          QUERY_TAG,
           PRIORITY,
           DEADLINE,
           ENGINE,

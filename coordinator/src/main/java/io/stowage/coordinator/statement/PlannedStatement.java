@@ -38,9 +38,9 @@ public record PlannedStatement(
     AttemptResult run(AttemptContext attemptContext) throws InterruptedException;
   }
 
-  /** The same, with Begin verifying the views that the plan was made from. */
-  public PlannedStatement through(List<View> views) {
-    return new PlannedStatement(readWriteSet.through(views), demand, files, claim, body);
+  /** The same, with Begin verifying the views that the plan was made from, and recording what else it reads. */
+  public PlannedStatement through(List<View> views, List<String> unpinned) {
+    return new PlannedStatement(readWriteSet.through(views).withUnpinned(unpinned), demand, files, claim, body);
   }
 
   /** The same, for a result that tells of these places, whether or not any task scans them. */

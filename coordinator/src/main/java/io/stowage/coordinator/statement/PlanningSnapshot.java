@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -114,11 +115,12 @@ public record PlanningSnapshot(
     Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
     ClusterTopology topology = topologies.apply(read.topologyVersion());
     ExternalTableResolver external = new ExternalTableResolver(catalog, user);
+    boolean hasAudit = readsAudit(statement, read.views());
     TableLookup tables =
         name ->
             stored
                 .find(name)
-                .or(() -> SystemTableScanInliner.find(name))
+                .or(() -> SystemTableScanInliner.find(name).filter(_ -> hasAudit || !name.equals(Privilege.AUDIT)))
                 .or(
                     () ->
                         PlanningClock.untimed(
@@ -157,6 +159,29 @@ public record PlanningSnapshot(
       }
     }
     return name -> !unchecked.contains(name);
+  }
+
+  /** If so, the catalog has checked the right to it. */
+  private static boolean readsAudit(SqlStatement statement, List<View> views) {
+    return statement.reads().contains(Privilege.AUDIT)
+        || views.stream().anyMatch(view -> view.reads(Privilege.AUDIT));
+  }
+
+  /** What the statement has read so far that Begin does not pin. */
+  public List<String> unpinnedSources(SqlStatement statement) {
+    return Stream.concat(
+            Stream.of(Privilege.AUDIT).filter(_ -> readsAudit(statement, views)),
+            external.openedNames().stream())
+        .toList();
+  }
+
+  SystemTableScanInliner.AuditParts auditPartsFor(SqlStatement statement) {
+    if (stored.stream().noneMatch(table -> table.name().equals(Privilege.AUDIT))) {
+      return SystemTableScanInliner.AuditParts.RECENT;
+    }
+    return user.equals(UserIdentity.SYSTEM) && !(statement instanceof SqlStatement.Insert)
+        ? SystemTableScanInliner.AuditParts.STORED
+        : SystemTableScanInliner.AuditParts.RECENT_AND_STORED;
   }
 
   /** A stored join may be divided at values of its partner, which may be closed. */

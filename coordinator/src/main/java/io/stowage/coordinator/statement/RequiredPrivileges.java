@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.model.schema.ObjectNames;
@@ -65,7 +66,7 @@ public final class RequiredPrivileges {
 
   private static Stream<RequiredPrivilege> toRead(SqlStatement statement) {
     return statement.reads().stream()
-        .filter(table -> SystemTableScanInliner.find(table).isEmpty())
+        .filter(table -> table.equals(Privilege.AUDIT) || SystemTableScanInliner.find(table).isEmpty())
         .map(table -> new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT));
   }
 

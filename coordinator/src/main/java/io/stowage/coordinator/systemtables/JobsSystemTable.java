@@ -1,5 +1,6 @@
 package io.stowage.coordinator.systemtables;
 
+import io.stowage.catalog.job.JobSubmission;
 import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
@@ -102,7 +103,9 @@ final class JobsSystemTable {
                   row -> JobSubmissionCodec.urgencyOf(row.job().submission()).priority().setting()),
               new SystemTable.Attribute<>(
                   new Field("deadline", DataType.TIMESTAMPTZ), JobsSystemTable::deadline),
-              figure("reused_rows", JobMetrics::reusedRows)),
+              figure("reused_rows", JobMetrics::reusedRows),
+              setting(JobSubmission.QUERY_TAG),
+              nullableText("role_name", row -> row.job().submission().principal().role())),
           JobsSystemTable::rows,
           Optional.of("id"));
 

@@ -52,10 +52,12 @@ record SystemTable<T>(
 
   /** The scan's columns, of at least the rows that pass its filter. */
   Stream<List<Value>> rows(SystemTableSources sources, SystemTablePushdown pushdown) {
+    return rowsOf(source.apply(sources, pushdown), pushdown);
+  }
+
+  Stream<List<Value>> rowsOf(Stream<T> things, SystemTablePushdown pushdown) {
     List<Attribute<T>> read = pushdown.scan().fields().stream().map(attributes::get).toList();
-    return source
-        .apply(sources, pushdown)
-        .map(thing -> read.stream().map(column -> column.value().apply(thing)).toList());
+    return things.map(thing -> read.stream().map(column -> column.value().apply(thing)).toList());
   }
 
   /** Whether the rows that a limit wants are the first to come. */

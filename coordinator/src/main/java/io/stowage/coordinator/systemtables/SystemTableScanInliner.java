@@ -1,5 +1,11 @@
 package io.stowage.coordinator.systemtables;
 
+import io.stowage.model.table.Field;
+import io.stowage.model.access.Privilege;
+import com.google.common.base.Suppliers;
+import java.util.function.Supplier;
+import io.stowage.model.expr.Column;
+import java.util.concurrent.atomic.AtomicInteger;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery.ReadVisibility;
@@ -48,13 +54,50 @@ public final class SystemTableScanInliner {
               SchemaSystemTables.SCHEMAS,
               SchemaSystemTables.VIEWS,
               SchemaSystemTables.VIEW_INPUTS,
+              AuditSystemTables.AUDIT,
+              AuditSystemTables.STATUS,
               AccessSystemTables.USERS,
               AccessSystemTables.POOLS,
               AccessSystemTables.POOL_USERS,
               AccessSystemTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));
 
-  private SystemTableScanInliner() {}
+  /** What a scan of the audit means to a statement. */
+  public enum AuditParts {
+    /** No row of it has been stored yet. */
+    RECENT,
+    RECENT_AND_STORED,
+    /** The system is rewriting the stored table, or building a layout of it. */
+    STORED
+  }
+
+  private final SystemTableSources sources;
+  private final UserIdentity user;
+  private final AuditParts audit;
+  private final SystemTableReadLimiter.Reader reader;
+  private final Supplier<AtomicInteger> lastColumnId;
+
+  private SystemTableScanInliner(
+      LogicalQuery query,
+      SystemTableSources sources,
+      UserIdentity user,
+      AuditParts audit,
+      SystemTableReadLimiter.Reader reader) {
+    this.sources = sources;
+    this.user = user;
+    this.audit = audit;
+    this.reader = reader;
+    lastColumnId =
+        Suppliers.memoize(
+            () ->
+                new AtomicInteger(
+                    query
+                        .nodes()
+                        .flatMap(node -> node.columns().stream())
+                        .mapToInt(Column::id)
+                        .max()
+                        .orElse(0)));
+  }
 
   static Stream<Table> all() {
     return BY_NAME.values().stream().map(SystemTable::table);
@@ -77,10 +120,12 @@ public final class SystemTableScanInliner {
       LogicalQuery query,
       SystemTableSources sources,
       UserIdentity user,
+      AuditParts audit,
       SystemTableReadLimiter.Reader reader) {
+    var inliner = new SystemTableScanInliner(query, sources, user, audit, reader);
     SortedMap<Integer, LogicalPlan> shared = new TreeMap<>(query.shared());
-    shared.replaceAll((_, plan) -> inline(plan, NO_LIMIT, sources, user, reader));
-    return new LogicalQuery(shared, inline(query.root(), NO_LIMIT, sources, user, reader));
+    shared.replaceAll((_, plan) -> inliner.inline(plan, NO_LIMIT));
+    return new LogicalQuery(shared, inliner.inline(query.root(), NO_LIMIT));
   }
 
   static SystemTableVisibility visibilityOf(UserIdentity user, Catalog catalog) {
@@ -90,20 +135,26 @@ public final class SystemTableScanInliner {
   }
 
   /** {@code limit} is one that stands above the plan, with nothing but projections in between. */
-  private static LogicalPlan inline(
-      LogicalPlan plan,
-      Limit limit,
-      SystemTableSources sources,
-      UserIdentity user,
-      SystemTableReadLimiter.Reader reader) {
+  private LogicalPlan inline(LogicalPlan plan, Limit limit) {
     if (plan.operator() instanceof Scan scan && named(scan.table()).isPresent()) {
       SystemTable<?> table = named(scan.table()).orElseThrow();
-      SystemTableVisibility visibility = visibilityOf(user, sources.catalog());
       boolean ordersByOwnColumns =
           limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);
+      Limit wanted = ordersByOwnColumns ? limit : NO_LIMIT;
+      List<Field> fields = table.table().fields();
+      if (scan.table().equals(Privilege.AUDIT)) {
+        // Whoever may read it sees all its rows.
+        var all = new SystemTablePushdown(scan, wanted, fields, SystemTableVisibility.OF_ADMIN);
+        return audit == AuditParts.STORED
+            ? plan
+            : new AuditScan(sources.catalog(), all)
+                .plan(
+                    reader,
+                    audit == AuditParts.RECENT_AND_STORED,
+                    lastColumnId.get()::incrementAndGet);
+      }
       SystemTablePushdown pushdown =
-          new SystemTablePushdown(
-              scan, ordersByOwnColumns ? limit : NO_LIMIT, table.table().fields(), visibility);
+          new SystemTablePushdown(scan, wanted, fields, visibilityOf(user, sources.catalog()));
       return new SystemTableRowCollector(pushdown, table.deliversInOrder(pushdown), reader)
           .collect(table.rows(sources, pushdown));
     }
@@ -112,7 +163,6 @@ public final class SystemTableScanInliner {
             ? own
             : plan.operator() instanceof Project ? limit : NO_LIMIT;
     return new LogicalPlan(
-        plan.operator(),
-        plan.inputs().stream().map(input -> inline(input, below, sources, user, reader)).toList());
+        plan.operator(), plan.inputs().stream().map(input -> inline(input, below)).toList());
   }
 }

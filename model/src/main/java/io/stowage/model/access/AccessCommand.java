@@ -113,6 +113,9 @@ public sealed interface AccessCommand {
     }
   }
 
+  /** Without a time, the audit has the default retention again. */
+  record SetAuditRetention(OptionalLong millis) implements AccessCommand {}
+
   /** A command about a pool, which only superusers may send. */
   sealed interface PoolCommand extends AccessCommand {}
 
@@ -170,7 +173,7 @@ public sealed interface AccessCommand {
                     .filter(
                         table ->
                             !(privileges.isAboutOpenObject() && Privilege.isOpenByDefault(table))))
-        .filter(table -> !table.equals(Privilege.JOBS))
+        .filter(table -> !Privilege.isGrantedSystemTable(table))
         .toList();
   }
 

@@ -25,6 +25,12 @@ public enum Privilege {
    */
   public static final String JOBS = "system.jobs";
 
+  /**
+   * SELECT on this is the right to read the audit. It is also the name of the stored table that has
+   * the audit's older rows, which only the system can change.
+   */
+  public static final String AUDIT = "system.audit";
+
   /** CREATE on this is the right to create schemas. */
   public static final String DATABASE = "system.database";
 
@@ -38,6 +44,15 @@ public enum Privilege {
 
   /** The privileges that can be granted on a table, or on all tables if none is named. */
   public static List<Privilege> on(Optional<String> table) {
-    return table.equals(Optional.of(JOBS)) ? List.of(SELECT, CANCEL) : ON_TABLE;
+    return switch (table.orElse("")) {
+      case JOBS -> List.of(SELECT, CANCEL);
+      case AUDIT -> List.of(SELECT);
+      default -> ON_TABLE;
+    };
+  }
+
+  /** Whether this is one of the system tables on which superusers grant privileges. */
+  public static boolean isGrantedSystemTable(String table) {
+    return table.equals(JOBS) || table.equals(AUDIT);
   }
 }

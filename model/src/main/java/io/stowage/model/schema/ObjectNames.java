@@ -1,5 +1,6 @@
 package io.stowage.model.schema;
 
+import io.stowage.model.access.Privilege;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -65,7 +66,7 @@ public final class ObjectNames {
 
   /** The schema, as an object, that must have been created for a table or view of this name. */
   public static Optional<String> requiredSchema(String name) {
-    return isSchema(name) || isTemporary(name) || schemaOf(name).equals(PUBLIC_SCHEMA)
+    return isSchema(name) || isTemporary(name) || name.equals(Privilege.AUDIT) || schemaOf(name).equals(PUBLIC_SCHEMA)
         ? Optional.empty()
         : Optional.of(ofSchema(schemaOf(name)));
   }

@@ -1,5 +1,7 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SchemaCommand;
@@ -23,6 +25,9 @@ record HistoryStatementParser(TokenCursor tokens, String text) {
   /** What follows CREATE TABLE name CLONE. */
   SqlStatement cloneInto(String table, SqlStatement.IfExists ifExists) {
     List<SqlToken> source = TargetNameParser.parts(tokens);
+    if (tokens.atEnd() && CanonicalTableName.of(source).equals(Privilege.AUDIT)) {
+      throw source.getFirst().unsupported("a clone of the audit", "use CREATE TABLE ... AS");
+    }
     return statement(
         new SchemaCommand.CloneTable(
             table,
@@ -54,9 +59,23 @@ record HistoryStatementParser(TokenCursor tokens, String text) {
               new SchemaCommand.RestoreTable(
                   table, ComputedPastPoints.last(tokens).of(table).toString(), ifExists)));
     }
-    return tokens.accept("set", "retention")
-        ? Optional.of(statement(new SchemaCommand.SetRetention(table, retentionMillis(), ifExists)))
-        : Optional.empty();
+    if (!tokens.accept("set", "retention")) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        table.equals(Privilege.AUDIT)
+            ? auditRetention()
+            : statement(new SchemaCommand.SetRetention(table, retentionMillis(), ifExists)));
+  }
+
+  private SqlStatement auditRetention() {
+    SqlToken written = tokens.peek();
+    OptionalLong millis = retentionMillis();
+    if (millis.isPresent() && millis.getAsLong() < Duration.ofDays(1).toMillis()) {
+      throw written.error(SqlState.INVALID_PARAMETER_VALUE, "the audit is kept for at least a day");
+    }
+    return new SqlStatement.Administer(
+        text, new AccessCommand.SetAuditRetention(millis), Optional.empty());
   }
 
   private OptionalLong retentionMillis() {

@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
@@ -89,7 +90,8 @@ final class TargetNameParser {
   }
 
   static String writable(String name, SqlToken at) {
-    if (ObjectNames.isProvidedBySystem(name)) {
+    // The system archives the audit by statements, which the catalog refuses to anybody else.
+    if (ObjectNames.isProvidedBySystem(name) && !name.equals(Privilege.AUDIT)) {
       throw at.error(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
     }
     return name;

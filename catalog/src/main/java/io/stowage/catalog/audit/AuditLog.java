@@ -1,0 +1,252 @@
+package io.stowage.catalog.audit;
+
+import com.google.common.collect.Iterators;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayList;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.model.table.DataFile;
+import java.util.Iterator;
+import com.google.common.collect.Lists;
+import java.util.Optional;
+import com.github.luben.zstd.Zstd;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalLong;
+import io.stowage.model.type.Value;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.catalog.paging.PageKey;
+import io.stowage.catalog.time.CatalogTime;
+import com.google.common.primitives.Longs;
+import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.model.error.SqlState;
+import com.google.common.primitives.Bytes;
+import io.stowage.catalog.codec.ImageProto;
+import java.util.stream.Stream;
+/**
+ * The newest rows of {@code system.audit}. They are numbered from 1 without gaps, and each is in
+ * exactly one place:
+ *
+ * <pre>
+ * 1 .. archivedThrough      in the stored table, on the workers
+ * .. sealed                 in compressed blocks, outside the heap
+ * .. lastId                 in the open block
+ * </pre>
+ *
+ * The command that publishes an append to the stored table also removes its blocks here. So the
+ * catalog and its snapshots hold a few megabytes, however long the retention is.
+ */
+public final class AuditLog {
+  public static final Duration DEFAULT_RETENTION = Duration.ofDays(400);
+
+  private static final long BLOCK_BYTES = 64 << 10;
+  private static final long PAGE_BYTES = 1 << 20;
+  private static final long DUE_BYTES = 4 << 20;
+  private static final long MOST_BYTES_PER_APPEND = 8 << 20;
+  private static final long MOST_BYTES = 1L << 30;
+  private static final Duration LONGEST_OPEN = Duration.ofHours(1);
+
+  /** A command of more accesses has several records, of which only the first has all the text. */
+  private static final int ACCESSES_PER_RECORD = 50;
+
+  private static final int REPEATED_TEXT_CHARS = 120;
+
+  /** By the id of its last row, a block's size as rows, its latest time, and its records. */
+  private static final PageKey BLOCKS = PageKey.section('A');
+
+  private static final int BLOCK_HEADER_BYTES = 2 * Long.BYTES;
+
+  private static final ProtoCodec<Block, ImageProto.AuditBlock> BLOCK =
+      new ProtoCodec<>(Block.class, ImageProto.AuditBlock.getDefaultInstance());
+
+  private record Block(List<AuditRecord> records) {}
+
+  /**
+   * All but the sealed blocks.
+   *
+   * @param latestTime a time that has surely passed
+   */
+  public record Head(
+      long lastId,
+      long archivedThrough,
+      long bytes,
+      long latestTime,
+      OptionalLong retentionMillis,
+      List<AuditRecord> open) {
+    public static final Head EMPTY = new Head(0, 0, 0, 0, OptionalLong.empty(), List.of());
+  }
+
+  /** The log at one moment, which any thread may read. */
+  public record Image(Head head, PagedSortedMap blocks) {
+    public static final Image EMPTY = new Image(Head.EMPTY, new PagedSortedMap());
+
+    /** A page of the records whose rows come before this one. */
+    public AuditPage pageBefore(long id) {
+      Iterator<List<AuditRecord>> newestFirst =
+          Iterators.concat(
+              Iterators.singletonIterator(head.open()),
+              blocks
+                  .descendingUnder(BLOCKS)
+                  .filter(block -> block.key().lastNumber() < id)
+                  .map(AuditLog::recordsOf)
+                  .iterator());
+      List<AuditRecord> page = new ArrayList<>();
+      for (long bytes = 0; bytes < PAGE_BYTES && newestFirst.hasNext(); ) {
+        for (AuditRecord record : newestFirst.next().reversed()) {
+          if (record.firstId() < id) {
+            page.add(record);
+            bytes += record.bytes();
+          }
+        }
+      }
+      return new AuditPage(page, head.archivedThrough());
+    }
+
+    public AuditStatus status() {
+      long retention = head.retentionMillis().orElse(DEFAULT_RETENTION.toMillis());
+      long expiredBefore = head.latestTime() - retention;
+      long due = head.archivedThrough();
+      long dueBytes = 0;
+      for (var oldest = blocks.under(BLOCKS).iterator();
+          dueBytes < MOST_BYTES_PER_APPEND && oldest.hasNext(); ) {
+        PagedSortedMap.Entry block = oldest.next();
+        if (head.bytes() < DUE_BYTES && timeOf(block) >= expiredBefore) {
+          break;
+        }
+        due = block.key().lastNumber();
+        dueBytes += bytesOf(block);
+      }
+      return new AuditStatus(
+          head.lastId(), head.archivedThrough(), due, retention, expiredBefore, head.bytes());
+    }
+  }
+
+  private PagedSortedMap blocks = new PagedSortedMap();
+  private final List<AuditRecord> open = new ArrayList<>();
+  private long openBytes;
+  private long lastId;
+  private long archivedThrough;
+  private long bytes;
+  private long latestTime;
+  private OptionalLong retentionMillis = OptionalLong.empty();
+
+  public AuditLog(Image image) {
+    load(image);
+  }
+
+  private void load(Image image) {
+    Head head = image.head();
+    blocks = image.blocks().copy();
+    open.clear();
+    open.addAll(head.open());
+    openBytes = open.stream().mapToLong(AuditRecord::bytes).sum();
+    lastId = head.lastId();
+    archivedThrough = head.archivedThrough();
+    bytes = head.bytes();
+    latestTime = head.latestTime();
+    retentionMillis = head.retentionMillis();
+  }
+
+  public Image image() {
+    return new Image(
+        new Head(lastId, archivedThrough, bytes, latestTime, retentionMillis, List.copyOf(open)),
+        blocks.copy());
+  }
+
+  /** Takes the audit of a restored cluster, and numbers this one's few records after it. */
+  public void adopt(Image restored) {
+    List<AuditRecord> own =
+        Stream.concat(
+                blocks.under(BLOCKS).flatMap(block -> recordsOf(block).stream()), open.stream())
+            .toList();
+    load(restored);
+    own.forEach(this::add);
+  }
+
+  /** Without a time, the audit has the default retention again. */
+  public void setRetention(OptionalLong millis) {
+    retentionMillis = millis;
+  }
+
+  /** Why ordinary users must wait, if the records have long failed to move to the workers. */
+  public Optional<JobFailure> refusal() {
+    return bytes < MOST_BYTES
+        ? Optional.empty()
+        : Optional.of(
+            new JobFailure(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the audit is full, since its records could not be stored on the workers; a superuser finds the reason among the jobs of \"system\" in system.jobs"));
+  }
+
+  void append(AuditRecord record, CatalogTime now) {
+    latestTime = now.earliest();
+    add(record);
+  }
+
+  private void add(AuditRecord record) {
+    String text = record.text();
+    for (List<AuditRecord.Access> some : Lists.partition(record.accesses(), ACCESSES_PER_RECORD)) {
+      if (openBytes >= BLOCK_BYTES
+          || (!open.isEmpty() && open.getFirst().at() + LONGEST_OPEN.toMillis() < record.at())) {
+        seal();
+      }
+      AuditRecord numbered = record.with(lastId + 1, text, List.copyOf(some));
+      open.add(numbered);
+      lastId = numbered.lastId();
+      openBytes += numbered.bytes();
+      bytes += numbered.bytes();
+      text = JobSubmission.prefix(text, REPEATED_TEXT_CHARS);
+    }
+  }
+
+  private void seal() {
+    blocks.put(
+        BLOCKS.and(lastId),
+        Bytes.concat(
+            Longs.toByteArray(openBytes),
+            Longs.toByteArray(open.getLast().at()),
+            Zstd.compress(BLOCK.encode(new Block(open)), 1)));
+    open.clear();
+    openBytes = 0;
+  }
+
+  /**
+   * Throws unless an append to the stored table has just the rows of the oldest blocks.
+   *
+   * @return what removes those, once the append is published
+   */
+  Runnable prepareToArchive(TableChange.Append append) {
+    long through = archivedThrough + append.files().stream().mapToLong(DataFile::rows).sum();
+    FieldStatistics ids = append.statistics().getFirst();
+    if (!ids.min().equals(new Value.Whole(archivedThrough + 1))
+        || !ids.max().equals(new Value.Whole(through))
+        || blocks.get(BLOCKS.and(through)).isEmpty()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "these rows of the audit are not the next to be archived");
+    }
+    return () -> {
+      for (PagedSortedMap.Entry block : blocks.between(BLOCKS, BLOCKS.and(through + 1)).toList()) {
+        bytes -= bytesOf(block);
+        blocks.remove(block.key());
+      }
+      archivedThrough = through;
+    };
+  }
+
+  private static long bytesOf(PagedSortedMap.Entry block) {
+    return block.value().asReadOnlyByteBuffer().slice().getLong(0);
+  }
+
+  private static long timeOf(PagedSortedMap.Entry block) {
+    return block.value().asReadOnlyByteBuffer().slice().getLong(Long.BYTES);
+  }
+
+  private static List<AuditRecord> recordsOf(PagedSortedMap.Entry block) {
+    return BLOCK
+        .decode(Zstd.decompress(block.value().substring(BLOCK_HEADER_BYTES).toByteArray()))
+        .records();
+  }
+}

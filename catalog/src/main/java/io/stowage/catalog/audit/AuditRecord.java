@@ -1,0 +1,64 @@
+package io.stowage.catalog.audit;
+
+import io.stowage.model.access.UserIdentity;
+import java.util.List;
+import io.stowage.model.schema.ObjectIds;
+/**
+ * What one command of the catalog has let a user do. Each access is a row of {@code system.audit}.
+ *
+ * @param firstId that of its first access. The others have the next ones.
+ * @param job 0 if it was no job
+ * @param transaction 0 outside one
+ */
+public record AuditRecord(
+    long firstId,
+    long at,
+    UserIdentity user,
+    long job,
+    long transaction,
+    String text,
+    String queryTag,
+    List<Access> accesses) {
+  private static final int ROW_BYTES = 128;
+
+  /** The kinds of access. */
+  public enum Action {
+    READ,
+    WRITE,
+    RIGHTS,
+    BACKUP
+  }
+
+  /**
+   * One use of one object.
+   *
+   * @param objectId the id that outlasts a rename, or 0
+   * @param version of the table's rows or the view's definition, or 0
+   */
+  public record Access(Action action, String object, long objectId, long version, String detail) {
+    Access(Action action, String object, String detail) {
+      this(action, object, ObjectIds.NONE, 0, detail);
+    }
+  }
+
+  public long lastId() {
+    return firstId + accesses.size() - 1;
+  }
+
+  AuditRecord with(long otherFirstId, String otherText, List<Access> others) {
+    return new AuditRecord(otherFirstId, at, user, job, transaction, otherText, queryTag, others);
+  }
+
+  /** The size of its rows, each of which repeats the statement. */
+  long bytes() {
+    long shared =
+        ROW_BYTES
+            + user.name().length()
+            + user.currentName().length()
+            + text.length()
+            + queryTag.length();
+    return accesses.stream()
+        .mapToLong(access -> shared + access.object().length() + access.detail().length())
+        .sum();
+  }
+}

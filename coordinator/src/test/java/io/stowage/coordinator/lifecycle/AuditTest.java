@@ -1,0 +1,258 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.coordinator.maintenance.AuditJobGenerator;
+import org.junit.jupiter.api.Test;
+import java.util.List;
+import io.stowage.catalog.request.CatalogCommand;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.provider.ValueSource;
+import io.stowage.coordinator.reply.StatementReply;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import java.util.stream.IntStream;
+import com.google.common.base.Splitter;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.time.Duration;
+import io.stowage.coordinator.maintenance.MaintenanceJob;
+import java.util.stream.Collectors;
+import io.stowage.catalog.request.CatalogQuery;
+import org.junit.jupiter.api.io.TempDir;
+import org.jspecify.annotations.Nullable;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** No row leaves without a record. Ann owns {@code t}, which Eve may read as one of finance. */
+class AuditTest extends InMemoryClusterTestBase {
+  private static final String DENIED = "42501";
+  private static final String GAPLESS =
+      "SELECT count(*) = max(id), count(DISTINCT id) = max(id), min(id) FROM system.audit";
+
+  private SessionTestClient admin;
+  private SessionTestClient eve;
+
+  @BeforeEach
+  void meetEve() {
+    makeT("PARTITIONED BY HASH (k)");
+    admin = cluster.first().connect(BuiltInUsers.ADMIN);
+    admin.run("CREATE ROLE finance; CREATE USER eve IN ROLE finance; GRANT SELECT ON t TO finance");
+    eve = cluster.first().connect("eve");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT count(*) FROM t | read t
+          SELECT k FROM t, system.users WHERE k = 1 | read t
+          SELECT k FROM t WHERE k IN (SELECT relnatts FROM pg_class) | read t
+          COPY t TO STDOUT | read t
+          EXPLAIN ANALYZE SELECT v, count(*) FROM t GROUP BY v | read t
+          EXPLAIN TABLE t |
+          TABLE system.users |
+          TABLE few | read t,read few definition
+          CREATE TABLE u AS TABLE t | read t,write u create
+          CREATE TABLE u CLONE t | read t,write u clone
+          CREATE TEMP TABLE u (k int); INSERT INTO u VALUES (1) | write pg_temp.u create,write pg_temp.u append
+          BEGIN; CREATE TABLE u (k int); COMMIT | write u create,write u commit
+          CREATE TABLE u (k int); CREATE VIEW w AS TABLE u; DROP TABLE u CASCADE | write u create,write w define,write u drop,write w drop
+          SET job_key = 'k'; TABLE t; SET job_key = 'k'; TABLE t | read t,read t repeat
+          SET job_key = 'k'; BEGIN; TABLE t; COMMIT; SET job_key = 'k'; BEGIN; TABLE t; COMMIT | read t,read t repeat
+          """)
+  void recordsEveryWayToRows(String statements, @Nullable String expected) {
+    client.run("CREATE VIEW few AS SELECT k FROM t WHERE v = 1; GRANT SELECT ON few TO eve");
+    eve.run(statements);
+
+    assertThat(accessesOf("eve").lines().distinct())
+        .containsExactly(expected == null ? new String[0] : expected.split(","));
+  }
+
+  @Test
+  void aReadIsRecordedBeforeItsFirstRowAndWithoutAnotherCommand() {
+    AtomicInteger commands = new AtomicInteger();
+    cluster.first().interceptor =
+        (request, call) -> {
+          commands.addAndGet(request instanceof CatalogCommand<?> ? 1 : 0);
+          return call.get();
+        };
+    eve.run("SET ROLE finance; SET query_tag = 'month end'");
+    try (var _ = ((StatementReply.Rows) eve.reply("TABLE t")).rows()) {
+      assertThat(commands).hasValue(1);
+      assertThat(
+              admin.run(
+                  "SELECT role_name, query_tag, sql_text FROM system.audit WHERE user_name = 'eve'"))
+          .isEqualTo("finance|month end|TABLE t");
+    }
+    assertThat(eve.lastJob("role_name, query_tag")).isEqualTo("finance|month end");
+    assertThat(eve.error("SET query_tag = '%s'".formatted("x".repeat(257)))).startsWith("22023");
+  }
+
+  @Test
+  void recordsOldVersionsFilesAndBackups(@TempDir Path folder) {
+    String version = client.run("SELECT max(version) FROM system.table_history");
+    String url = folder.toUri() + "out.csv";
+    admin.run("CREATE LOCATION here '%s'; GRANT ALL ON LOCATION here TO eve".formatted(folder.toUri()));
+    client.run("DELETE FROM t WHERE v = 1");
+    eve.run("COPY (SELECT * FROM t FOR VERSION AS OF %s) TO '%s'".formatted(version, url));
+    eve.run("SELECT count(*) FROM system.users, read_csv('%s')".formatted(url));
+    cluster.catalog().call(new ReplicaCatalogCommand.PinNamedBackup(1, "nightly", false));
+
+    assertThat(accessesOf("eve").lines())
+        .containsExactly("read t as of " + version, "write " + url + " export", "read " + url);
+    assertThat(accessesOf("admin")).contains("backup nightly backup");
+  }
+
+  @Test
+  void aChangeOfRightsIsRecordedWhateverItsTextShows() {
+    client.run("GRANT /*%s*/ INSERT, DELETE ON t TO eve, bob".formatted(" ".repeat(5000)));
+    assertThat(eve.error("GRANT SELECT ON t TO PUBLIC")).startsWith(DENIED);
+    admin.run("REVOKE finance FROM eve; ALTER USER eve SUPERUSER PASSWORD 'secret'");
+
+    assertThat(admin.run("SELECT user_name, object_name, detail FROM system.audit WHERE action = 'rights' ORDER BY id"))
+        .endsWith(
+            """
+            admin|finance|grant membership to eve
+            admin|t|grant select to finance
+            ann|t|grant insert, delete to eve, bob
+            admin|finance|revoke membership from eve
+            admin|eve|alter role superuser password""");
+    assertThat(admin.run("SELECT id FROM system.audit WHERE sql_text LIKE '%secret''%' AND action = 'rights'")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyAGrantOpensItAndNobodyChangesIt(boolean isArchived) {
+    admin.run(
+        """
+        CREATE VIEW mine AS SELECT id FROM system.audit WHERE user_name = 'ann' AND action = 'write';
+        GRANT SELECT ON mine TO ann; GRANT SELECT ON ALL TABLES TO eve;
+        CREATE FUNCTION peek() RETURNS bigint RETURN (SELECT count(*) FROM system.audit)""");
+    if (isArchived) {
+      fill();
+      archive();
+    }
+    for (String read :
+        List.of(
+            "TABLE system.audit",
+                        "SELECT peek()",
+            "SELECT count(*) FROM pg_class, system.audit",
+            "CREATE TABLE copy AS TABLE system.audit",
+            "GRANT SELECT ON system.audit TO eve",
+            "ALTER TABLE system.audit SET RETENTION '1 day'")) {
+      assertThat(eve.error(read)).as(read).matches("(42501|42P01) .*");
+    }
+    assertThat(client.run("SELECT min(id) FROM mine")).isEqualTo("3");
+
+    admin.run("GRANT SELECT ON system.audit TO finance");
+    assertThat(eve.run(GAPLESS)).isEqualTo("t|t|1");
+    assertThat(accessesOf("eve")).isEqualTo("read system.audit");
+    assertThat(eve.run("SELECT grantee FROM system.grants WHERE table_name = 'system.audit'"))
+        .isEqualTo("finance");
+    assertThat(admin.run("SELECT count(*) FROM pg_class WHERE relname = 'audit'")).isEqualTo("1");
+    for (String change :
+        List.of(
+            "DELETE FROM system.audit",
+            "UPDATE system.audit SET user_name = 'ann'",
+            "INSERT INTO system.audit (id) VALUES (1)",
+            "TRUNCATE system.audit",
+            "DROP TABLE IF EXISTS system.audit",
+            "DROP TABLE system.audit PURGE",
+            "DROP TABLE t, system.audit CASCADE",
+            "CREATE OR REPLACE TABLE system.audit AS SELECT 1 AS id",
+            "CREATE TABLE system.audit CLONE t",
+            "CREATE TABLE part CLONE system.audit",
+            "CREATE VIEW system.audit AS SELECT 1",
+            "CREATE UNIQUE INDEX ON system.audit (id)",
+            "ALTER TABLE system.audit RENAME TO other",
+            "ALTER TABLE system.audit SET SCHEMA public",
+            "ALTER TABLE system.audit OWNER TO eve",
+            "ALTER TABLE system.audit DROP COLUMN user_name",
+            "ALTER TABLE system.audit SET RETENTION '1 hour'",
+            "GRANT DELETE ON system.audit TO eve")) {
+      assertThat(admin.error(change)).as(change).matches("(42501|42P01|0A000|0LP01|22023) .*");
+    }
+    admin.run("REVOKE finance FROM eve");
+    assertThat(eve.error(GAPLESS)).startsWith(DENIED);
+  }
+
+  @Test
+  void everyRowIsReadOnceWheneverRowsMoveToTheWorkers() {
+    fill();
+    archive();
+    var reader = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    for (int call = 1; call <= 7; call++) {
+      fill();
+      AtomicInteger callsLeft = new AtomicInteger(call);
+      reader.interceptor =
+          (request, send) -> {
+            if ((request instanceof CatalogQuery.ListAudit || request instanceof CatalogCommand<?>)
+                && callsLeft.decrementAndGet() == 0) {
+              archive();
+            }
+            return send.get();
+          };
+      assertThat(reader.connect("bob").run(GAPLESS)).isEqualTo("t|t|1");
+      archive();
+    }
+    cluster.first().runAsSystem("ALTER TABLE system.audit COMPACT");
+    cluster.first().runAsSystem("ALTER TABLE system.audit SET SORTED BY (recorded_at)");
+    assertThat(admin.run(GAPLESS)).isEqualTo("t|t|1");
+    assertThat(admin.run("SELECT user_name FROM system.audit ORDER BY id LIMIT 1"))
+        .isEqualTo("admin");
+    assertThat(admin.run("SELECT recent_bytes < 4500000 FROM system.audit_status")).isEqualTo("t");
+  }
+
+  @Test
+  void anAppendThatRunsTwiceIsPublishedOnce() {
+    fill();
+    String append = new AuditJobGenerator(cluster.first()).plan().getLast().sql();
+    archive();
+
+    assertThatThrownBy(() -> cluster.first().runAsSystem(append)).hasMessageContaining("not the next");
+    assertThat(admin.run(GAPLESS)).isEqualTo("t|t|1");
+  }
+
+  @Test
+  void recordsEndWithTheirOwnRetention() {
+    eve.run("TABLE t");
+    cluster.advanceClock(Duration.ofDays(300));
+    eve.run("COPY t TO STDOUT");
+    archive();
+    String texts = "SELECT sql_text FROM system.audit WHERE user_name = 'eve' ORDER BY id";
+    assertThat(admin.run(texts)).isEqualTo("TABLE t\nCOPY t TO STDOUT");
+
+    admin.run("ALTER TABLE system.audit SET RETENTION '30 days'");
+    archive();
+    assertThat(admin.run(texts)).isEqualTo("COPY t TO STDOUT");
+    assertThat(admin.run("SELECT retention_days FROM system.audit_status")).isEqualTo("30");
+  }
+
+  /** Adds enough rows for an append to be due. */
+  private void fill() {
+    String views = IntStream.range(0, 49).mapToObj(i -> "v" + i).collect(Collectors.joining(", "));
+    if (client.run("SELECT name FROM system.views WHERE name = 'v0'").isEmpty()) {
+      Splitter.on(", ").split(views).forEach(view -> client.run("CREATE VIEW %s AS SELECT 1 AS %<s".formatted(view)));
+    }
+    for (int i = 0; i < 22; i++) {
+      client.run("REVOKE /*%s*/ ALL ON %s FROM bob".formatted(" ".repeat(4000), views));
+    }
+  }
+
+  private void archive() {
+    InMemoryTestCluster.TestCoordinator first = cluster.first();
+    var generator = new AuditJobGenerator(first);
+    for (List<MaintenanceJob> due = generator.plan(); !due.isEmpty(); due = generator.plan()) {
+      due.forEach(job -> first.runAsSystem(job.sql()));
+    }
+  }
+
+  private String accessesOf(String user) {
+    return admin.run(
+        "SELECT concat_ws(' ', action, object_name, detail) FROM system.audit WHERE user_name = '%s' ORDER BY id"
+            .formatted(user));
+  }
+}

@@ -54,6 +54,11 @@ public record SystemTableVisibility(
                             && !PastTableName.isOne(input.table())));
   }
 
+  /** See {@code JobSubmission.filtersHiddenRows}. */
+  public boolean seesFiguresOf(JobRecord job) {
+    return !job.submission().filtersHiddenRows() || user.superuser() || !user.submitted(job);
+  }
+
   public boolean readsAll() {
     return readable.isEmpty();
   }

@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
  * @param views the version of each view that it reads tables through, by name
  * @param subpartition the value of the only one that it replaces or drops
  * @param unpinned what else it reads: URLs, Iceberg tables, and the audit
+ * @param filtersHiddenRows see {@link JobSubmission#filtersHiddenRows}
  */
 public record JobReadWriteSet(
     List<TableVersionAssumption> assumptions,
@@ -23,7 +24,8 @@ public record JobReadWriteSet(
     JobPurpose purpose,
     Map<String, Long> views,
     Optional<String> subpartition,
-    List<String> unpinned) {
+    List<String> unpinned,
+    boolean filtersHiddenRows) {
   public JobReadWriteSet {
     unpinned = List.copyOf(unpinned);
     assumptions = List.copyOf(assumptions);
@@ -36,7 +38,7 @@ public record JobReadWriteSet(
       JobPurpose purpose,
       Map<String, Long> views,
       Optional<String> subpartition) {
-    this(assumptions, target, purpose, views, subpartition, List.of());
+    this(assumptions, target, purpose, views, subpartition, List.of(), false);
   }
 
   public JobReadWriteSet(
@@ -68,12 +70,11 @@ public record JobReadWriteSet(
         target,
         purpose,
         expanded.stream().collect(Collectors.toMap(View::name, View::version)),
-        subpartition,
-        unpinned);
+        subpartition, unpinned, filtersHiddenRows);
   }
 
-  public JobReadWriteSet withUnpinned(List<String> sources) {
-    return new JobReadWriteSet(assumptions, target, purpose, views, subpartition, sources);
+  public JobReadWriteSet reading(List<String> sources, boolean filtersHidden) {
+    return new JobReadWriteSet(assumptions, target, purpose, views, subpartition, sources, filtersHidden);
   }
 
   /** Whether it reads anything of which the audit must know. */

@@ -145,6 +145,10 @@ public record JobRecord(
         receipt);
   }
 
+  public JobRecord filteringHiddenRows() {
+    return with(submission.filteringHiddenRows(), outcome);
+  }
+
   public JobRecord abridgedTo(int chars) {
     return with(submission.abridgedTo(chars), outcome);
   }

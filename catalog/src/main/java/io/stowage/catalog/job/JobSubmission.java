@@ -57,6 +57,7 @@ public record JobSubmission(
   public static final String QUERY_TAG = "query_tag";
 
   private static final String POOL = "pool";
+  private static final String FILTERS_HIDDEN_ROWS = "filters_hidden_rows";
 
   public JobSubmission {
     parameters = List.copyOf(parameters);
@@ -90,11 +91,24 @@ public record JobSubmission(
   }
 
   public JobSubmission inPool(String pool) {
-    if (pool.equals(pool())) {
-      return this;
-    }
+    return pool.equals(pool()) ? this : withSetting(POOL, pool);
+  }
+
+  /**
+   * Whether any attempt has applied its user's conditions to rows that a view hides from her. Its
+   * figures would then tell her whether a guess at those is right.
+   */
+  public boolean filtersHiddenRows() {
+    return settings.containsKey(FILTERS_HIDDEN_ROWS);
+  }
+
+  JobSubmission filteringHiddenRows() {
+    return withSetting(FILTERS_HIDDEN_ROWS, "true");
+  }
+
+  private JobSubmission withSetting(String name, String value) {
     Map<String, String> all = new TreeMap<>(settings);
-    all.put(POOL, pool);
+    all.put(name, value);
     return new JobSubmission(
         token,
         coordinator,

@@ -105,8 +105,10 @@ final class AttemptStarter {
             readWriteSet.purpose());
     attempts.open(attempt);
     live.ifPresent(attempts::close);
-    jobStore.update(new ReceiptWriter(names).begun(job.running(attempt), readWriteSet));
-    audit.noteBegun(job.running(attempt), readWriteSet, names, now);
+    JobRecord running =
+        (readWriteSet.filtersHiddenRows() ? job.filteringHiddenRows() : job).running(attempt);
+    jobStore.update(new ReceiptWriter(names).begun(running, readWriteSet));
+    audit.noteBegun(running, readWriteSet, names, now);
     return begun(job, attempt, readWriteSet);
   }
 

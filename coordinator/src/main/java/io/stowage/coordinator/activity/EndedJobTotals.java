@@ -9,7 +9,7 @@ import java.util.Map;
 
 /**
  * Sums over the jobs that a coordinator has run since it started. Only jobs that are done count in
- * the bytes.
+ * the bytes, and none whose figures its user may not see, since anybody can read these.
  *
  * @param jobs how many have ended in each state
  */
@@ -36,7 +36,7 @@ public record EndedJobTotals(
     Map<JobState, Long> counts = new EnumMap<>(jobs);
     counts.merge(job.state(), 1L, Long::sum);
     JobMetrics all = job.metrics();
-    JobMetrics done = job.state() == JobState.DONE ? all : JobMetrics.NONE;
+    JobMetrics done = job.state() == JobState.DONE && !job.submission().filtersHiddenRows() ? all : JobMetrics.NONE;
     return new EndedJobTotals(
         counts,
         queuedMs + all.queuedMs(),

@@ -129,7 +129,7 @@ record CoordinatorContext(
                                                 metrics::notePlanBytes,
                                                 () -> planner.plan(request, input, job))))));
     notices.accept(snapshot.external().notices());
-    return planned.through(snapshot.views(), snapshot.unpinnedSources(request.statement())).readingOutside(snapshot.external().sources());
+    return planned.madeFrom(snapshot, request.statement()).readingOutside(snapshot.external().sources());
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.sql.statement.SqlStatement;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.catalogclient.PinnedInputs;
@@ -38,9 +39,13 @@ public record PlannedStatement(
     AttemptResult run(AttemptContext attemptContext) throws InterruptedException;
   }
 
-  /** The same, with Begin verifying the views that the plan was made from, and recording what else it reads. */
-  public PlannedStatement through(List<View> views, List<String> unpinned) {
-    return new PlannedStatement(readWriteSet.through(views).withUnpinned(unpinned), demand, files, claim, body);
+  /** The same, with Begin verifying the views that it was made from, and recording all it reads. */
+  public PlannedStatement madeFrom(PlanningSnapshot snapshot, SqlStatement statement) {
+    JobReadWriteSet all =
+        readWriteSet
+            .through(snapshot.views())
+            .reading(snapshot.unpinnedSources(statement), snapshot.filtersHiddenRows().get());
+    return new PlannedStatement(all, demand, files, claim, body);
   }
 
   /** The same, for a result that tells of these places, whether or not any task scans them. */

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
@@ -67,6 +68,7 @@ import java.util.stream.Stream;
  *     to know
  * @param claimed the table that the statement fills, if another user has taken its name
  * @param stored the tables of the catalog that the statement names
+ * @param filtersHiddenRows set once a condition of the user's has entered a view that hides rows
  * @param cluster the part of the cluster that the job runs on
  */
 public record PlanningSnapshot(
@@ -81,6 +83,7 @@ public record PlanningSnapshot(
     Optional<ClaimedTarget> claimed,
     List<Table> stored,
     List<MaterializedTable> materialized,
+    AtomicBoolean filtersHiddenRows,
     ClusterShape cluster) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
@@ -140,6 +143,7 @@ public record PlanningSnapshot(
         claimed,
         read.tables(),
         read.materialized(),
+        new AtomicBoolean(),
         topology.cluster(JOBS_SHARING_A_WORKER, ColocationGroup.CLUSTER));
   }
 
@@ -199,7 +203,7 @@ public record PlanningSnapshot(
   }
 
   public StatementBinder binder() {
-    return new StatementBinder(tables, cluster(), now, user.currentName());
+    return new StatementBinder(tables, cluster(), now, user.currentName(), Optional.of(() -> filtersHiddenRows.set(true)));
   }
 
   /**
@@ -284,7 +288,8 @@ public record PlanningSnapshot(
             hiddenBounds,
             claimed,
             stored,
-            materialized,
+ materialized,
+ filtersHiddenRows,
             topology.cluster(JOBS_SHARING_A_WORKER, group));
   }
 
@@ -303,7 +308,8 @@ public record PlanningSnapshot(
         hiddenBounds,
         claimed,
         stored,
-        materialized,
+ materialized,
+ filtersHiddenRows,
         cluster);
   }
 

@@ -43,7 +43,11 @@ final class JobsSystemTable {
       Pattern.compile(".*_(ms|bytes|rows)|retries|waiting_for|percent_done");
 
   /** A job, and what its coordinator says of it if it is unfinished. */
-  record JobRow(JobRecord job, Optional<JobActivity> activity) {}
+  record JobRow(JobRecord job, Optional<JobActivity> activity, boolean showsFigures) {
+    JobRow(JobRecord job, Optional<JobActivity> activity) {
+      this(job, activity, true);
+    }
+  }
 
   static final SystemTable<JobRow> TABLE =
       new SystemTable<>(
@@ -73,20 +77,20 @@ final class JobsSystemTable {
                           .map(JobActivity::runningMs)
                           .orElseGet(() -> runningMsOf(row.job()))),
               counter("shuffled_bytes", TaskCounters::shuffledBytes),
-              growing("naive_bytes", JobMetrics::naiveBytes, JobActivity::naiveBytes),
+              ofWork(growing("naive_bytes", JobMetrics::naiveBytes, JobActivity::naiveBytes)),
               counter("wire_bytes", TaskCounters::wireBytes),
               counter("replica_bytes", TaskCounters::replicaBytes),
-              figure("retry_bytes", JobMetrics::retryBytes),
-              figure("result_bytes", JobMetrics::resultBytes),
-              figure("exchanges", JobMetrics::exchanges),
-              figure("sorts", JobMetrics::sorts),
+              ofWork(figure("retry_bytes", JobMetrics::retryBytes)),
+              ofWork(figure("result_bytes", JobMetrics::resultBytes)),
+              ofWork(figure("exchanges", JobMetrics::exchanges)),
+              ofWork(figure("sorts", JobMetrics::sorts)),
               counter("sorted_rows", TaskCounters::sortedRows),
               counter("scanned_rows", TaskCounters::scannedRows),
               figure("output_rows", JobMetrics::outputRows),
               counter("spilled_bytes", TaskCounters::spilledBytes),
-              figure("replans", JobMetrics::replans),
+              ofWork(figure("replans", JobMetrics::replans)),
               growing("retries", JobMetrics::retries, JobActivity::retries),
-              figure("workers", JobMetrics::workers),
+              ofWork(figure("workers", JobMetrics::workers)),
               counter("local_wire_bytes", TaskCounters::localWireBytes),
               nullableText(
                   "error_code", row -> row.job().failure().map(failure -> failure.state().code())),
@@ -94,7 +98,7 @@ final class JobsSystemTable {
               SystemTable.timestamp("submitted_at", row -> row.job().submittedAt()),
               nullableText("fallback", row -> row.job().metrics().fallback()),
               nullableText("waiting_for", JobsSystemTable::waitingFor),
-              SystemTable.nullableBigint("percent_done", JobsSystemTable::percentDone),
+              ofWork(SystemTable.nullableBigint("percent_done", JobsSystemTable::percentDone)),
               counter("cpu_ms", counters -> counters.cpuMicros() / MICROS_PER_MILLI),
               counter("peak_memory_bytes", TaskCounters::peakMemoryBytes),
               text("pool", row -> row.job().submission().pool()),
@@ -126,7 +130,8 @@ final class JobsSystemTable {
                     : answers
                         .computeIfAbsent(job.owner(), owner -> activities(sources, owner))
                         .map(answer -> withActivity(job, answer, sources.catalog()))
-                        .orElseGet(() -> new JobRow(job, Optional.empty())));
+                        .orElseGet(() -> new JobRow(job, Optional.empty())))
+        .map(row -> new JobRow(row.job(), row.activity(), pushdown.visibility().seesFiguresOf(row.job())));
   }
 
   private static Optional<Map<Long, JobActivity>> activities(
@@ -246,9 +251,33 @@ final class JobsSystemTable {
 
   private static SystemTable.Attribute<JobRow> counter(
       String name, ToLongFunction<TaskCounters> counter) {
-    return growing(
+    return ofWork(growing(
         name,
         atEnd -> counter.applyAsLong(atEnd.counters()),
-        soFar -> counter.applyAsLong(soFar.counters()));
+        soFar -> counter.applyAsLong(soFar.counters())));
+  }
+
+  /**
+   * A figure that depends on the rows which the job has read. Only Begin says whether its user may
+   * know that, so the news of a job that was listed before do not count.
+   */
+  private static SystemTable.Attribute<JobRow> ofWork(SystemTable.Attribute<JobRow> figure) {
+    return new SystemTable.Attribute<>(
+        figure.field(),
+        row -> {
+          if (!row.showsFigures()) {
+            return Value.NULL;
+          }
+          boolean isEarly = row.job().attempt().isEmpty();
+          return figure
+              .value()
+              .apply(
+                  isEarly ? new JobRow(row.job(), row.activity().map(JobsSystemTable::withoutWork)) : row);
+        });
+  }
+
+  private static JobActivity withoutWork(JobActivity it) {
+    return new JobActivity(
+        it.job(), it.waitingFor(), 0, it.queuedMs(), it.planningMs(), it.runningMs(), TaskCounters.ZERO, 0, it.retries());
   }
 }

@@ -81,6 +81,46 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void plainConditionsPruneTheViewsTables() {
+    client.run(
+        """
+        CREATE TABLE scans PARTITIONED BY HASH (id) SUBPARTITIONED BY (at::date) AS
+          SELECT i AS id, i % 5 AS depot, TIMESTAMP '2024-03-01' + i % 10 * INTERVAL '1 day' + i * INTERVAL '1 s' AS at
+          FROM generate_series(1, 2000) g(i)""");
+    for (String view :
+        List.of(
+            "SELECT * FROM scans WHERE depot = 2",
+            "SELECT s.* FROM scans s JOIN allowed a ON a.id = depot WHERE who = current_user",
+            "SELECT at, count(*) AS id FROM scans WHERE depot IN (SELECT id FROM allowed) GROUP BY at")) {
+      client.run("CREATE VIEW north AS %s; GRANT SELECT ON north TO eve".formatted(view));
+      for (String day :
+          List.of("at::date = '2024-03-03'", "at >= '2024-03-03' AND at < '2024-03-04'")) {
+        assertThat(eve.run("SELECT count(*) FROM north WHERE 10 / id >= 0 AND " + day))
+            .isEqualTo("200");
+        assertThat(Long.parseLong(admin.lastJob("scanned_rows"))).as(view).isLessThan(250);
+        assertThat(eve.lastJob("scanned_rows, naive_bytes, cpu_ms, workers, output_rows"))
+            .isEqualTo("NULL|NULL|NULL|NULL|1");
+      }
+      client.run("DROP VIEW north");
+    }
+  }
+
+  @Test
+  void noConditionTakesTheViewsOwnExpressionsToHiddenRows() {
+    String fails = "CASE WHEN s.id = 3 THEN 2147483647 ELSE 0 END + s.id";
+    for (String view :
+        List.of(
+            "SELECT %s AS x FROM staff s JOIN allowed a ON a.id = s.id",
+            "SELECT %s AS x FROM staff s JOIN allowed a ON a.id = s.id UNION ALL SELECT 0",
+            "WITH w AS (SELECT %s AS x FROM staff s JOIN allowed a ON a.id = s.id) SELECT x FROM w WHERE x IN (SELECT x FROM w)")) {
+      client.run(
+          "CREATE OR REPLACE VIEW computed AS %s; GRANT SELECT ON computed TO eve"
+              .formatted(view.formatted(fails)));
+      assertThat(eve.run("SELECT count(*) FROM computed WHERE x = 2")).as(view).isEqualTo("1");
+    }
+  }
+
+  @Test
   void thePlanDoesNotTurnOnTheGreatestOrTheMostFrequentHiddenValue() {
     client.run(
         """

@@ -247,9 +247,9 @@ record RelationBinder(StatementBindingContext context) {
   }
 
   /**
-   * A user who may not read a view's inputs gets its rows only once they are complete. A condition
-   * of that user's that moved into the view would tell of the other rows: by failing on one, or
-   * just by how many rows the job then scans and shuffles.
+   * A user who may not read a view's inputs gets its rows only once they are complete. Most
+   * conditions of that user's would tell of the other rows if they moved into the view, by failing
+   * on one.
    */
   private BoundQuery guarded(View view, BoundQuery query) {
     TableLookup tables = context.environment.tables();

@@ -55,8 +55,9 @@ import java.util.stream.IntStream;
  *
  * @param now what CURRENT_DATE and now() give
  * @param user what CURRENT_USER gives
+ * @param onFilteredView as in {@link PlanNormalizer#normalize(LogicalQuery, Optional)}
  */
-public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user) {
+public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user, Optional<Runnable> onFilteredView) {
   private static final String WARM_UP =
       """
       WITH t AS (SELECT i % 7 AS k, avg(i * 1.5) AS v FROM generate_series(1, 9) g(i) GROUP BY 1)
@@ -65,6 +66,10 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
       WHERE a.k NOT IN (SELECT 1 UNION SELECT 2) AND a.v > (SELECT sum(v) FROM t WHERE k < a.k)
       ORDER BY 1 LIMIT 5
       """;
+
+  public StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user) {
+    this(tables, cluster, now, user, Optional.empty());
+  }
 
   public StatementBinder(TableLookup tables, ClusterShape cluster, Instant now) {
     this(tables, cluster, now, BuiltInUsers.ADMIN);
@@ -89,7 +94,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   private LogicalQuery normalized(SqlStatement.Planned statement, List<ParameterValue> parameters) {
     LogicalQuery plan = planWithOneTypeEach(statement, parameters);
     try {
-      LogicalQuery normal = PlanNormalizer.normalize(plan);
+      LogicalQuery normal = PlanNormalizer.normalize(plan, onFilteredView);
       PlanComplexityLimit.check(normal);
       return normal;
     } catch (StackOverflowError e) {

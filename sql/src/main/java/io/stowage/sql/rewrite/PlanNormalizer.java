@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite;
 
+import java.util.Optional;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -39,16 +40,24 @@ public final class PlanNormalizer {
   private PlanNormalizer() {}
 
   public static LogicalQuery normalize(LogicalQuery query) {
+    return normalize(query, Optional.empty());
+  }
+
+  /**
+   * {@code onFilteredView} lets {@link LeakproofConditions} into the views that hide rows, and is
+   * run if one has entered. The work of the job then depends on hidden values.
+   */
+  public static LogicalQuery normalize(LogicalQuery query, Optional<Runnable> onFilteredView) {
     List<UnaryOperator<DraftPlan>> rules = rules(new FreshColumnIdAllocator(query));
     LogicalQuery normal =
-        new SharedSubplanPushdown(query, draft -> applyAll(rules, draft)).rewrite();
+        new SharedSubplanPushdown(query, draft -> applyAll(rules, draft), onFilteredView).rewrite();
     // A reader may have gone with an empty input. Each further round has fewer shared subplans.
-    return new DraftPlanBuilder(normal).inlines() ? normalize(normal) : normal;
+    return new DraftPlanBuilder(normal).inlines() ? normalize(normal, onFilteredView) : normal;
   }
 
   /** Only drops the columns that nothing refers to, whatever the values of constants. */
   public static LogicalQuery withoutUnusedColumns(LogicalQuery query) {
-    return new SharedSubplanPushdown(query, DropUnusedColumns::apply).rewrite();
+    return new SharedSubplanPushdown(query, DropUnusedColumns::apply, Optional.empty()).rewrite();
   }
 
   private static List<UnaryOperator<DraftPlan>> rules(FreshColumnIdAllocator fresh) {

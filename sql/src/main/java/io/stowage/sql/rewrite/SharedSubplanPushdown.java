@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite;
 
+import java.util.Optional;
 import static io.stowage.model.expr.ScalarFunction.OR;
 
 import io.stowage.model.expr.Column;
@@ -41,6 +42,7 @@ final class SharedSubplanPushdown {
   private final LogicalQuery query;
   private final UnaryOperator<DraftPlan> rules;
   private final DraftPlanBuilder drafting;
+  private final Optional<Runnable> onFilteredView;
 
   /** A shared subplan's draft ends in a Result that lists its outputs. */
   private final SortedMap<Integer, DraftPlan> drafts = new TreeMap<>();
@@ -48,7 +50,10 @@ final class SharedSubplanPushdown {
   /** For each shared subplan, the position that each of those outputs had at first. */
   private final Map<Integer, List<Integer>> positions = new HashMap<>();
 
-  SharedSubplanPushdown(LogicalQuery query, UnaryOperator<DraftPlan> rules) {
+  /** Without {@code onFilteredView}, no condition enters a sealed subplan. */
+  SharedSubplanPushdown(
+      LogicalQuery query, UnaryOperator<DraftPlan> rules, Optional<Runnable> onFilteredView) {
+    this.onFilteredView = onFilteredView;
     this.query = query;
     this.rules = rules;
     this.drafting = new DraftPlanBuilder(query);
@@ -69,12 +74,10 @@ final class SharedSubplanPushdown {
     if (readerConditions.isEmpty()) {
       return;
     }
+    Expr wanted =
+        ExpressionSimplifier.condition(new FunctionCall(OR, readerConditions, DataType.BOOLEAN));
     List<Expr> filter =
-        query.sealed().contains(id)
-            ? List.of()
-            : ExpressionSimplifier.condition(
-                    new FunctionCall(OR, readerConditions, DataType.BOOLEAN))
-                .conjuncts();
+        query.sealed().contains(id) ? leakproofPart(id, plan, wanted) : wanted.conjuncts();
     if (!filter.isEmpty()) {
       drafts.replaceAll(
           (_, draft) ->
@@ -93,6 +96,20 @@ final class SharedSubplanPushdown {
     positions.put(id, read);
     drafts.put(
         id, rules.apply(DraftPlan.of(result, List.of(drafting.draft(plan).filtered(filter)))));
+  }
+
+  /** The terms of a recursion are sealed too, but their rounds want all their rows. */
+  private List<Expr> leakproofPart(int id, LogicalPlan plan, Expr wanted) {
+    if (onFilteredView.isEmpty()
+        || wanted.equals(Literal.TRUE)
+        || plan.operator() instanceof RecursiveRows) {
+      return List.of();
+    }
+    List<Expr> passing = new LeakproofConditions(query, id).partOf(wanted).conjuncts();
+    if (!passing.isEmpty()) {
+      onFilteredView.get().run();
+    }
+    return passing;
   }
 
   /** Removes from a reader's filter the conjuncts that the shared subplan now tests itself. */

@@ -132,13 +132,13 @@ public final class AccessCommandExecutor {
     boolean isNew = !owner.equals(former);
     if (isNew && hasRoles) {
       // As in PostgreSQL, the former owner keeps nothing.
-      accessControl.revokeAll(former, key);
+      accessControl.grants().revokeAll(former, key);
     }
     if (isNew || actor.superuser()) {
-      accessControl.setOwner(key, owner);
+      accessControl.owners().setOwner(key, owner);
     }
     if (isNew && !actor.superuser()) {
-      accessControl.noteNamedBy(actor.name(), key);
+      accessControl.claims().noteNamedBy(actor.name(), key);
     }
   }
 
@@ -242,7 +242,7 @@ public final class AccessCommandExecutor {
     }
     String name = droppable(job, drop.name());
     companions.dropWith(name);
-    accessControl.forgetUser(name, job.id());
+    accessControl.editor().forgetUser(name, job.id());
   }
 
   private String droppable(JobRecord job, String name) {
@@ -268,7 +268,7 @@ public final class AccessCommandExecutor {
     List<TableGrant> fresh =
         expandGrants(actor, privileges)
             .filter(
-                grant -> accessControl.stored(grant).filter(old -> old.lastUser() == 0).isEmpty())
+                grant -> accessControl.grants().stored(grant).filter(old -> old.lastUser() == 0).isEmpty())
             .map(
                 grant ->
                     datesGrants
@@ -277,10 +277,10 @@ public final class AccessCommandExecutor {
                         ? grant.publishedAt(TableGrant.UNPUBLISHED)
                         : grant)
             .toList();
-    requireRoom((long) accessControl.grants.size() + fresh.size());
+    requireRoom((long) accessControl.grants().grants.size() + fresh.size());
     requireShareOfGrants.accept(actor.name(), fresh.size());
-    fresh.forEach(accessControl.grants::remove);
-    accessControl.addGrants(fresh);
+    fresh.forEach(accessControl.grants().grants::remove);
+    accessControl.grants().addGrants(fresh);
   }
 
   /**
@@ -291,25 +291,25 @@ public final class AccessCommandExecutor {
     Set<TableGrant> named =
         expandGrants(actor, privileges).collect(Collectors.toCollection(TreeSet::new));
     if (privileges.tables().isEmpty()) {
-      accessControl.grants.removeIf(
+      accessControl.grants().grants.removeIf(
           grant -> onAllTables(grant).filter(named::contains).isPresent());
       return;
     }
     for (TableGrant grant : named) {
-      if (onAllTables(grant).filter(accessControl.grants::contains).isPresent()) {
+      if (onAllTables(grant).filter(accessControl.grants().grants::contains).isPresent()) {
         throw error(
             SqlState.INVALID_GRANT_OPERATION,
             "\"%s\" has %s on ALL TABLES, which has no exceptions; revoke that first"
                 .formatted(grant.grantee(), grant.privilege()));
       }
     }
-    named.forEach(accessControl.grants::remove);
+    named.forEach(accessControl.grants().grants::remove);
     named.stream()
         .filter(
             grant ->
                 Privilege.isOpenByDefault(grant.table())
                     && grant.grantee().equals(BuiltInUsers.PUBLIC))
-        .forEach(grant -> accessControl.grants.add(TableGrant.closing(grant.table())));
+        .forEach(grant -> accessControl.grants().grants.add(TableGrant.closing(grant.table())));
   }
 
   private Optional<TableGrant> onAllTables(TableGrant grant) {
@@ -456,11 +456,11 @@ public final class AccessCommandExecutor {
   }
 
   private static void requireRoom(long grants) {
-    if (grants > AccessControl.MAX_GRANTS) {
+    if (grants > GrantStore.MAX_GRANTS) {
       throw error(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a cluster may have %d grants; grant to roles or to PUBLIC"
-              .formatted(AccessControl.MAX_GRANTS));
+              .formatted(GrantStore.MAX_GRANTS));
     }
   }
 

@@ -43,6 +43,15 @@ public record RoleGraph(Map<String, CatalogUser> users) {
     return reach(user, role -> !role.noInherit());
   }
 
+  /** Whether the user is this role, or has its rights as a member. */
+  public boolean inherits(String user, String role) {
+    return user.equals(role) || inheritedBy(user).contains(role);
+  }
+
+  boolean isSuperuser(String user) {
+    return find(user).filter(CatalogUser::superuser).isPresent();
+  }
+
   /** Whether the user may act as the role, and give objects to it. */
   public boolean isMember(CatalogUser user, String role) {
     return user.superuser() || rolesOf(user.name()).contains(role);
@@ -140,7 +149,7 @@ public record RoleGraph(Map<String, CatalogUser> users) {
     return users.getOrDefault(user, CatalogUser.SYSTEM).role();
   }
 
-  private Optional<CatalogUser> find(String user) {
+  Optional<CatalogUser> find(String user) {
     return Optional.ofNullable(users.get(user));
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.access.GrantStore;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.TableChange;
@@ -139,10 +140,10 @@ public final class CatalogMemoryLimit {
       requireShare(
           user,
           "the grants that a cluster may have",
-          AccessControl.MAX_GRANTS,
-          access.countGrants(),
+          GrantStore.MAX_GRANTS,
+          access.grants().countGrants(),
           more,
-          access::countGrantsOn);
+          access.grants()::countGrantsOn);
     }
   }
 
@@ -170,7 +171,7 @@ public final class CatalogMemoryLimit {
 
   private long copiedBytesOfOwner(String key) {
     AccessControl access = objects.accessControl();
-    return access
+    return access.owners()
         .ownedBy(access.ownerOf(key))
         .filter(
             own ->
@@ -200,7 +201,7 @@ public final class CatalogMemoryLimit {
     if (growth > 0
         && used + growth > share
         && access.find(user).filter(CatalogUser::superuser).isEmpty()
-        && access.ownedBy(user).mapToLong(ofKey).sum() + growth > share) {
+        && access.owners().ownedBy(user).mapToLong(ofKey).sum() + growth > share) {
       throw new StowageException(
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "user \"%s\" would leave other users too little of %s; remove some of that user's objects"
@@ -213,7 +214,7 @@ public final class CatalogMemoryLimit {
         + objects.tables().heapBytes()
         + objects.definitions().heapBytes()
         + objects.history().retention().heapBytes()
-        + (long) MetadataSize.ENTRY * objects.accessControl().countGrants()
+        + (long) MetadataSize.ENTRY * objects.accessControl().grants().countGrants()
         + draftBytes.getAsLong();
   }
 
@@ -221,7 +222,7 @@ public final class CatalogMemoryLimit {
     return objects.directory().heapBytesOf(objects.directory().scopedNameOf(key))
         + objects.tables().heapBytesOf(objects.tables().versionsOf(key))
         + objects.definitions().heapBytesOf(key)
-        + (long) MetadataSize.ENTRY * objects.accessControl().countGrantsOn(key);
+        + (long) MetadataSize.ENTRY * objects.accessControl().grants().countGrantsOn(key);
   }
 
   private String ownerOf(String key, String creator) {

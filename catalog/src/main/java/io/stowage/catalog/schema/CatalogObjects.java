@@ -131,7 +131,7 @@ public record CatalogObjects(
     if (definitions.has(from)) {
       definitions.put(definitions.of(from).copiedTo(to, directory.nameOf(to)));
     }
-    accessControl.copy(from, to);
+    accessControl.editor().copy(from, to);
   }
 
   /** Both scoped names must be in one place. */
@@ -155,7 +155,7 @@ public record CatalogObjects(
       directory.put(name, id);
       copyDefinitionAndRights(name, key);
       definitions.remove(name);
-      accessControl.forget(name);
+      accessControl.editor().forget(name);
     }
   }
 
@@ -165,7 +165,7 @@ public record CatalogObjects(
       tables.drop(key);
     }
     definitions.remove(key);
-    accessControl.forget(key);
+    accessControl.editor().forget(key);
     directory.remove(directory.scopedNameOf(key));
   }
 }

@@ -138,7 +138,7 @@ public record CatalogTransaction(
     workspace
         .successors
         .keySet()
-        .forEach(user -> objects.accessControl().revokeAll(user, privateKeyOf(name)));
+        .forEach(user -> objects.accessControl().grants().revokeAll(user, privateKeyOf(name)));
   }
 
   /** The names whose published objects have the owners, grants and comments that they had. */
@@ -243,7 +243,7 @@ public record CatalogTransaction(
     String committed = committedKeyOf(origin.name());
     long number = objects.sequence().getAsLong();
     objects.tables().copyAndAppend(committed, privateKeyOf(name), origin.appended(), number);
-    objects.accessControl().copyKeeperOfBounds(committed, privateKeyOf(name));
+    objects.accessControl().bounds().copyKeeperOfBounds(committed, privateKeyOf(name));
     workspace.put(
         draft.withOrigin(Optional.of(new Draft.Origin(origin.name(), latest, origin.appended()))));
     // Rows that came after a rename still conflict with whatever else is done to the copy or the
@@ -304,7 +304,7 @@ public record CatalogTransaction(
         .filter(
             origin ->
                 objects
-                    .accessControl()
+                    .accessControl().bounds()
                     .haveSameKeeperOfBounds(committedKeyOf(origin.name()), privateKeyOf(name)))
         .flatMap(
             origin ->

@@ -128,7 +128,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
       requireRoom(editor.user().currentName(), name, source);
       String key = names().keyForStoring(name);
       objects().history().beforeChange(key);
-      access().giveToCreator(key, editor.user().currentName());
+      access().editor().giveToCreator(key, editor.user().currentName());
       publish(name, source, false);
       noteKeptFiles(name);
       editor.noteNamed(name);
@@ -216,8 +216,8 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     noteRead(last.tableId());
     String key = objects().directory().put(names().scopedNameForChange(name), last.tableId());
     objects().history().beforeChange(key);
-    access().setOwner(key, owner);
-    access()
+    access().owners().setOwner(key, owner);
+    access().grants()
         .addGrants(
             dropped.grants().stream()
                 .filter(grant -> !gone.contains(grant.grantee()))
@@ -230,7 +230,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     }
     publish(name, source, true);
     if (dropped.claimed()) {
-      access().noteNamedBy(owner, key);
+      access().claims().noteNamedBy(owner, key);
     }
     editor.noteNamed(name);
   }
@@ -378,7 +378,7 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
         && source.tableId() == names().idOf(name)) {
       objects().tables().resumeErasure(key, source.erasingThrough());
     }
-    access().setBorrowerOfBounds(key, source.keeperOfBounds());
+    access().bounds().setBorrowerOfBounds(key, source.keeperOfBounds());
     if (source.tableId() != names().idOf(name)) {
       TableGoals goals = objects().tables().versionsOf(StorageKeys.of(0, source.tableId())).goals();
       var origin =

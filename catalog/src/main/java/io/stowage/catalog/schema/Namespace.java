@@ -222,7 +222,7 @@ public final class Namespace {
   void createSchema(String name, String owner) {
     String key = keyForStoring(name);
     objects.definitions().put(ObjectDefinition.empty(key));
-    objects.accessControl().giveToCreator(key, owner);
+    objects.accessControl().editor().giveToCreator(key, owner);
   }
 
   public CatalogObjects objects() {

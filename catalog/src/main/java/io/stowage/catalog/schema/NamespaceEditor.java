@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.access.NameClaims;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableChange;
@@ -157,16 +158,16 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /** Throws if the name was taken by a user whom the job's planner has not found entitled. */
   void requireUnclaimed(String table, Optional<String> entitled) {
     Optional<String> claimant =
-        names.objects().accessControl().claimantAgainst(user.currentName(), names.keyOf(table));
+        names.objects().accessControl().claims().claimantAgainst(user.currentName(), names.keyOf(table));
     if (claimant.isPresent() && !claimant.equals(entitled)) {
-      throw AccessControl.claimed(table, claimant.get());
+      throw NameClaims.claimed(table, claimant.get());
     }
   }
 
   /** Notes that the user has created an object under this name, or renamed one to it. */
   void noteNamed(String name) {
     if (names.objects().hasStrictRights()) {
-      names.objects().accessControl().noteNamedBy(user.currentName(), names.keyOf(name));
+      names.objects().accessControl().claims().noteNamedBy(user.currentName(), names.keyOf(name));
     }
     noteExpected(name);
   }
@@ -174,8 +175,8 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /** A superuser takes a table that he has replaced or renamed for his own, whoever named it. */
   private void noteExpected(String name) {
     AccessControl access = names.objects().accessControl();
-    if (access.isSuperuser(user.currentName()) && access.isClaimed(names.keyOf(name))) {
-      access.expect(name);
+    if (access.isSuperuser(user.currentName()) && access.claims().isClaimed(names.keyOf(name))) {
+      access.claims().expect(name);
     }
   }
 
@@ -189,9 +190,9 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
     if (names.objects().hasStrictRights()
         && !access.isSuperuser(user.currentName())
         && names.kindOf(name).filter(ObjectKind::hasRows).isPresent()
-        && !access.inherits(user.currentName(), access.ownerOf(key))
-        && !access.isClaimed(key)) {
-      access.expect(name);
+        && !access.roles().inherits(user.currentName(), access.ownerOf(key))
+        && !access.claims().isClaimed(key)) {
+      access.claims().expect(name);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.catalog.access.VisibilityFinder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
@@ -118,13 +119,13 @@ public record NamespaceReader(Namespace names) {
             .toList();
     Map<String, String> claimants = new HashMap<>();
     for (RequiredPrivilege need : needs) {
-      accessControl()
+      accessControl().claims()
           .claimantAgainst(user.currentName(), names.keyOf(need.table()))
           .filter(_ -> accessControl().isSuperuser(user.currentName()))
           .ifPresent(claimant -> claimants.put(need.table(), claimant));
     }
     found.stream()
-        .filter(name -> accessControl().hidesBoundsFrom(user.currentName(), names.keyOf(name)))
+        .filter(name -> accessControl().bounds().hidesBoundsFrom(user.currentName(), names.keyOf(name)))
         .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
         .forEach(hiddenBounds::add);
     return new RequiredObjects(
@@ -137,7 +138,7 @@ public record NamespaceReader(Namespace names) {
             .filter(input -> !accessControl().mayRead(user, names.keyOf(input)))
             .toList(),
         claimants,
-        claimants.keySet().stream().filter(accessControl()::isExpected).toList(),
+        claimants.keySet().stream().filter(accessControl().claims()::isExpected).toList(),
         hiddenBounds,
         pastTables,
         found.stream().flatMap(name -> materialized(name).stream()).toList());
@@ -150,13 +151,13 @@ public record NamespaceReader(Namespace names) {
   private boolean knowsBoundsAnyway(UserIdentity user, String key) {
     AccessControl access = accessControl();
     TableMetadataStore tables = names.objects().tables();
-    List<String> makers = List.of(access.ownerOf(key), access.keeperOfBounds(key));
+    List<String> makers = List.of(access.ownerOf(key), access.bounds().keeperOfBounds(key));
     Predicate<String> shows =
         source ->
             access.mayRead(user, source)
-                && !access.hidesBoundsFrom(user.currentName(), source)
-                && (makers.contains(access.keeperOfBounds(source))
-                    || access.isSuperuser(access.keeperOfBounds(source)));
+                && !access.bounds().hidesBoundsFrom(user.currentName(), source)
+                && (makers.contains(access.bounds().keeperOfBounds(source))
+                    || access.isSuperuser(access.bounds().keeperOfBounds(source)));
     return tables.table(key).stream()
         .flatMap(Table::rangeLayouts)
         .flatMap(ranges -> Stream.of(ranges.scheme(), ranges.slices()))
@@ -303,7 +304,7 @@ public record NamespaceReader(Namespace names) {
   }
 
   public List<TableGrant> grants() {
-    return accessControl().grants().stream()
+    return accessControl().grants().all().stream()
         .flatMap(grant -> names.nameOf(grant.table()).map(grant::on).stream())
         .sorted()
         .toList();
@@ -319,7 +320,7 @@ public record NamespaceReader(Namespace names) {
   public SystemTableVisibility visibilityFor(UserIdentity user) {
     boolean hasSchemas =
         names.namesAfter("").anyMatch(name -> ObjectNames.isSchema(name) && names.has(name));
-    return accessControl().visibilityFor(user, names::nameOf, hasSchemas);
+    return new VisibilityFinder(accessControl()).visibilityFor(user, names::nameOf, hasSchemas);
   }
 
   /** Throws unless the user has a right, on an object that the transaction can still use. */

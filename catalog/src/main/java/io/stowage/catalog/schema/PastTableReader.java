@@ -147,7 +147,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
         objects.tables().bytes(key),
         versions.goals().columnsDroppedAt(),
         versions.goals().erasing() ? versions.goals().erasedThrough() : 0,
-        objects.accessControl().borrowerOfBounds(key),
+        objects.accessControl().bounds().borrowerOfBounds(key),
         objects.definitions().of(key).history());
   }
 

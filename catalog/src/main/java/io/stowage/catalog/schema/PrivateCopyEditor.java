@@ -189,7 +189,7 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
             .republished(name, objects().sequence().getAsLong())
             .withEmptyLayouts(layouts),
         List.of(source));
-    access().setBorrowerOfBounds(key, source.keeperOfBounds());
+    access().bounds().setBorrowerOfBounds(key, source.keeperOfBounds());
     List<ColumnIds.NamedId> columns =
         objects().history().columnIdsOf(id, then.dataVersion()).map(ColumnIds::ids).stream()
             .flatMap(
@@ -213,7 +213,7 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
                 definition,
                 name));
     if (!owns(key) && !ObjectNames.isSchema(name)) {
-      access().setOwner(key, user.currentName());
+      access().owners().setOwner(key, user.currentName());
     }
   }
 
@@ -233,10 +233,10 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
     remove(name);
     String key = objects().directory().put(names.scopedNameOf(name), id);
     if (objects().directory().hasKey(StorageKeys.of(0, id))) {
-      access().copy(StorageKeys.of(0, id), key);
+      access().editor().copy(StorageKeys.of(0, id), key);
     } else {
       Optional<DroppedTable> dropped = objects().history().index().dropped(id);
-      access()
+      access().owners()
           .setOwner(
               key,
               dropped
@@ -246,7 +246,7 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
                   .orElse(user.currentName()));
       dropped.ifPresent(
           table ->
-              access()
+              access().grants()
                   .addGrants(
                       table.grants().stream()
                           .filter(
@@ -275,7 +275,7 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
     String old = names.keyOf(name);
     String published = StorageKeys.of(0, id);
     ByteString definition = definitionOf(name);
-    Optional<UserIdentity> borrower = access().borrowerOfBounds(old);
+    Optional<UserIdentity> borrower = access().bounds().borrowerOfBounds(old);
     String key = objects().directory().put(names.scopedNameOf(name), id);
     if (objects().tables().table(old).isPresent()) {
       objects().tables().copy(old, key, objects().sequence().getAsLong());
@@ -289,9 +289,9 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
               withViewOf(
                   objects().definitions().of(published).copiedTo(key, name), definition, name));
     }
-    access().forget(old);
-    access().copy(published, key);
-    access().setBorrowerOfBounds(key, borrower);
+    access().editor().forget(old);
+    access().editor().copy(published, key);
+    access().bounds().setBorrowerOfBounds(key, borrower);
   }
 
   /** Whether the copy has the owner, grants and comments of the published object. */

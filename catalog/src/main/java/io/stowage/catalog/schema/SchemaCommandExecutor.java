@@ -128,7 +128,7 @@ public final class SchemaCommandExecutor {
     String key = names.keyForStoring(name);
     objects.putView(key, view, inputIds);
     if (!replaces) {
-      objects.accessControl().giveToCreator(key, actor.name());
+      objects.accessControl().editor().giveToCreator(key, actor.name());
       editor.noteNamed(name);
     }
   }
@@ -149,7 +149,7 @@ public final class SchemaCommandExecutor {
     editor.requireOwned(name, ObjectKind.FUNCTION);
     Optional<String> claimant =
         objects
-            .accessControl()
+            .accessControl().claims()
             .claimantAgainst(actor.name(), names.keyOf(name))
             .filter(owner -> objects.hasDatedGrants() && !owner.equals(ObjectNames.schemaOf(name)));
     if (claimant.isPresent()) {

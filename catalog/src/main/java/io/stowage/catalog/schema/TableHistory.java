@@ -174,7 +174,7 @@ public final class TableHistory {
         && copy.goals().erasedThrough() <= tables.versionsOf(key).goals().erasedThrough()
         && own.owner().equals(ownerOf(key))
         && own.definition().history().equals(definitions.of(key).history())
-        && own.grants().stream().map(grant -> grant.on(key)).toList().equals(access.grantsOf(key));
+        && own.grants().stream().map(grant -> grant.on(key)).toList().equals(access.grants().grantsOf(key));
   }
 
   private Optional<String> newNameOf(long id, TableState copy) {
@@ -283,7 +283,7 @@ public final class TableHistory {
     purged.clear();
     committedDrops.clear();
     rewritten.clear();
-    access.dateNewGrants(index.total(HistoryIndex.Total.LAST_SERIAL));
+    access.grants().dateNewGrants(index.total(HistoryIndex.Total.LAST_SERIAL));
   }
 
   /** Ends a table's history with this command, or else with a transaction's COMMIT. */
@@ -313,7 +313,7 @@ public final class TableHistory {
         .map(
             version ->
                 new TableState(
-                    version, versions.goals(), attributesOf(key), access.borrowerOfBounds(key)));
+                    version, versions.goals(), attributesOf(key), access.bounds().borrowerOfBounds(key)));
   }
 
   /** Those with which a table is dropped, if this transaction commits without a copy of it. */
@@ -326,10 +326,10 @@ public final class TableHistory {
   }
 
   DroppedTable attributesOf(String key) {
-    List<TableGrant> grants = access.grantsOf(key);
+    List<TableGrant> grants = access.grants().grantsOf(key);
     return new DroppedTable(
         ownerOf(key),
-        access.isClaimed(key),
+        access.claims().isClaimed(key),
         grants,
         grants.stream()
             .flatMap(grant -> access.find(grant.grantee()).stream())

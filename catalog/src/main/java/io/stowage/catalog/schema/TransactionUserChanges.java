@@ -30,7 +30,7 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
     Optional<String> schema = new UserSchemas(names.published()).droppedWith(user);
     names
         .objects()
-        .accessControl()
+        .accessControl().editor()
         .requireOwnsNothing(user, key -> !schema.equals(Optional.of(key)));
     schema.ifPresent(names.objects()::remove);
   }
@@ -46,7 +46,7 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
   @Override
   public void replaceAtCommit(CatalogUser successor) {
     CatalogTransaction transaction = names.transaction().orElseThrow(CatalogTransaction::lost);
-    names.objects().accessControl().requireOwnsNothing(successor.name(), transaction::isOwnKey);
+    names.objects().accessControl().editor().requireOwnsNothing(successor.name(), transaction::isOwnKey);
     transaction.workspace().successors.put(successor.name(), successor);
     transaction.names().forEach(transaction::revokeFromReplacedUsers);
   }
@@ -88,7 +88,7 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
         throw CatalogTransaction.conflict(
             "user \"%s\" was dropped by another session".formatted(successor.name()));
       }
-      accessControl.requireOwnsNothing(
+      accessControl.editor().requireOwnsNothing(
           successor.name(),
           key ->
               !transaction.isOwnKey(key)
@@ -100,7 +100,7 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
           .droppedWith(successor.name())
           .filter(key -> !transaction.isOwnKey(key))
           .ifPresent(names.objects()::remove);
-      accessControl.replaceUser(successor, transaction::isOwnKey);
+      accessControl.editor().replaceUser(successor, transaction::isOwnKey);
       schemas.createFor(successor.name());
     }
   }

@@ -18,14 +18,14 @@ record UserSchemas(Namespace names) {
     Namespace published = names.published();
     if (getsSchema(user) && !published.has(schema) && !names.has(schema)) {
       published.createSchema(schema, user);
-      names.objects().accessControl().noteOwnSchema(user);
+      names.objects().accessControl().editor().noteOwnSchema(user);
     }
   }
 
   /** CREATE SCHEMA gives a user her schema too, if she is older than the closing of public. */
   void noteCreated(String schema, String owner) {
     if (schema.equals(ObjectNames.ofSchema(owner)) && getsSchema(owner)) {
-      names.objects().accessControl().noteOwnSchema(owner);
+      names.objects().accessControl().editor().noteOwnSchema(owner);
     }
   }
 

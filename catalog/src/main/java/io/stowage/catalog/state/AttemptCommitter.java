@@ -176,7 +176,7 @@ final class AttemptCommitter {
     if (change instanceof TableChange.Rewrite) {
       history.noteRewrite(key, !job.submission().principal().equals(UserIdentity.SYSTEM));
     }
-    accessControl.recordChange(job.submission().principal().currentName(), key, command.change());
+    accessControl.editor().recordChange(job.submission().principal().currentName(), key, command.change());
     Optional<Table> before = tables.table(key);
     next.ifPresentOrElse(versions -> tables.publishChange(key, versions), () -> tables.drop(key));
     if (change instanceof TableChange.Rewrite && isUnobtrusive(job)) {
@@ -186,7 +186,7 @@ final class AttemptCommitter {
     updateDependents.run();
     noteInAudit.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
-      accessControl.recordBounds(
+      accessControl.bounds().recordBounds(
           job.submission().principal().currentName(),
           key,
           change,
@@ -196,7 +196,7 @@ final class AttemptCommitter {
     if (next.isPresent()
         && nodes.clusterVersion() >= SoftwareRelease.CATALOG_ERASURE_VERSION
         && next.get().goals().leavesErasedBounds(change, tables.table(key).orElseThrow())) {
-      accessControl.hideBounds(key);
+      accessControl.bounds().hideBounds(key);
     }
     return new CommitReply.Published(
         ender.end(receipted, JobState.DONE, Optional.empty(), command.metrics(), now));
@@ -259,7 +259,7 @@ final class AttemptCommitter {
    * A job is done only with two copies of its whole output, and a claimed name has its own checks.
    */
   private boolean mayPatch(JobRecord job, String key) {
-    return accessControl.claimantAgainst(job.submission().principal().currentName(), key).isEmpty()
+    return accessControl.claims().claimantAgainst(job.submission().principal().currentName(), key).isEmpty()
         && tables.manifest(key).orElseThrow().files().stream()
             .allMatch(
                 file ->

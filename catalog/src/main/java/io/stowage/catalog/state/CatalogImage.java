@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.access.TableOwnership;
 import io.stowage.catalog.audit.AuditLog;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.access.AccessControl;
@@ -82,7 +83,7 @@ public final class CatalogImage {
       List<GarbageHintLog.GarbageHint> garbageHints,
       List<CatalogUser> users,
       List<GrantedLocation> locations,
-      List<AccessControl.TableOwnership> owners,
+      List<TableOwnership> owners,
       List<TableGrant> grants,
       List<String> expectedNames,
       List<PoolMembership> pools) {

@@ -335,7 +335,7 @@ final class CatalogQueryProcessor {
     List<Table> alike =
         tables.versionSets().keySet().stream()
             .filter(name -> accessControl.mayRead(reader, name))
-            .filter(name -> !accessControl.hidesBoundsFrom(reader.currentName(), name))
+            .filter(name -> !accessControl.bounds().hidesBoundsFrom(reader.currentName(), name))
             .flatMap(name -> tables.table(name).stream())
             .filter(
                 table ->

@@ -183,9 +183,9 @@ public final class CatalogState {
             garbageHints.image(),
             accessControl.users(),
             accessControl.locations().all(),
-            accessControl.owners(),
-            accessControl.grants(),
-            accessControl.expectedNames(),
+            accessControl.owners().all(),
+            accessControl.grants().all(),
+            accessControl.claims().expectedNames(),
             accessControl.pools().all());
     return new CatalogImage(
         head,
@@ -301,7 +301,7 @@ public final class CatalogState {
                       now);
         };
     if (founds && nodes.clusterVersion() >= SoftwareRelease.USER_SCHEMAS_VERSION) {
-      accessControl.closeToPublic();
+      accessControl.grants().closeToPublic();
     }
     jobs.recordHeldFailures(now);
     tables.packKeptFiles(capacity);
@@ -457,7 +457,7 @@ public final class CatalogState {
         if (nodes.clusterVersion() < version) {
           encrypted.forEach(accessControl.locations()::replace);
           if (version >= SoftwareRelease.DATED_GRANTS_VERSION) {
-            accessControl.closeToLaterUsers();
+            accessControl.editor().closeToLaterUsers();
           }
         }
         yield migration(now).to(version);

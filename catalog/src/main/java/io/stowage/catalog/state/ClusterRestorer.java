@@ -116,15 +116,15 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
         .forEach(stores.objects().definitions()::put);
     image.head.users().stream()
         .filter(user -> user.name().equals(BuiltInUsers.ADMIN))
-        .forEach(access::adoptAdmin);
-    access.adopt(
+        .forEach(access.editor()::adoptAdmin);
+    access.editor().adopt(
         users,
         image.head.owners().stream().filter(owner -> isPublished(owner.table())).toList(),
         image.head.grants().stream().filter(grant -> isPublished(grant.table())).toList());
     if (stores.objects().hasDatedGrants()) {
-      access.closeToLaterUsers();
+      access.editor().closeToLaterUsers();
     }
-    image.head.expectedNames().forEach(access::expect);
+    image.head.expectedNames().forEach(access.claims()::expect);
     access.pools().restore(image.head.pools());
     List<GrantedLocation> own = access.locations().all();
     access.locations().restore(image.head.locations());

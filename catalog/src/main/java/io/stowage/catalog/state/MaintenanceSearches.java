@@ -118,7 +118,7 @@ final class MaintenanceSearches {
               name ->
                   List.of(
                       accessControl.ownerOf(directory.keyOf(name)),
-                      accessControl.keeperOfBounds(directory.keyOf(name))),
+                      accessControl.bounds().keeperOfBounds(directory.keyOf(name))),
               nodes.topology().placement().slices(),
               only);
       return () -> found.get().stream().filter(table -> isDue.test(table.table())).toList();

@@ -144,8 +144,8 @@ record UserQuotaChecker(
       return bytesByName(user) > bytes;
     }
     // The plain sum counts shared files twice, but is cheap, and mostly settles the question.
-    return accessControl.ownedBy(user).mapToLong(tables::bytes).sum() > bytes
-        && accessControl.ownedBy(user).mapToLong(this::countedBytes).sum() > bytes;
+    return accessControl.owners().ownedBy(user).mapToLong(tables::bytes).sum() > bytes
+        && accessControl.owners().ownedBy(user).mapToLong(this::countedBytes).sum() > bytes;
   }
 
   /** A transaction's copy shares files with its table, and counts as what its COMMIT would add. */
@@ -191,7 +191,7 @@ record UserQuotaChecker(
   /** As older logs were applied: of all the tables and copies of one name, the largest counts. */
   private long bytesByName(String user) {
     Map<String, Long> bytes = new HashMap<>();
-    accessControl
+    accessControl.owners()
         .ownedBy(user)
         .forEach(
             key -> {

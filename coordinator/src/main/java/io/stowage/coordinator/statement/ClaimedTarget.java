@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.access.NameClaims;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
@@ -88,6 +89,6 @@ public record ClaimedTarget(String table, String claimant) {
   }
 
   private StowageException refusal() {
-    return AccessControl.claimed(table, claimant);
+    return NameClaims.claimed(table, claimant);
   }
 }

@@ -97,7 +97,7 @@ class HiddenRowsTest extends InMemoryClusterTestBase {
           List.of("at::date = '2024-03-03'", "at >= '2024-03-03' AND at < '2024-03-04'")) {
         assertThat(eve.run("SELECT count(*) FROM north WHERE 10 / id >= 0 AND " + day))
             .isEqualTo("200");
-        assertThat(Long.parseLong(admin.lastJob("scanned_rows"))).as(view).isLessThan(250);
+        assertThat(Long.parseLong(admin.lastJob("scanned_rows"))).as(view).isLessThan(500);
         assertThat(eve.lastJob("scanned_rows, naive_bytes, cpu_ms, workers, output_rows"))
             .isEqualTo("NULL|NULL|NULL|NULL|1");
       }

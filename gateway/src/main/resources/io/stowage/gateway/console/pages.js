@@ -46,7 +46,7 @@ const jobsWhere = (condition, order, ...parameters) =>
 
 function jobList(jobs, whenEmpty, act) {
   // A job's figures are complete only once it is done.
-  const onceDone = (title, value) => [title, (job) => (job.state === 'done' ? value(job) : '–'), 'number'];
+  const onceDone = (title, value) => [title, (job) => (job.state === 'done' && job.cpu_ms !== null ? value(job) : '–'), 'number'];
   return list(jobs, whenEmpty,
     ['Job', (job) => link('job', job.id)],
     ['State', stateOf],
@@ -60,9 +60,10 @@ function jobList(jobs, whenEmpty, act) {
     ['', (job) => cancelButton(job, act), 'number']);
 }
 
-const progressOf = (job) =>
-  job.waiting_for === null ? meter(job.percent_done / 100, `${job.percent_done}%, ${count(job.scanned_rows)} rows scanned`)
-    : `Waiting for ${job.waiting_for}`;
+function progressOf(job) {
+  if (job.waiting_for !== null) return `Waiting for ${job.waiting_for}`;
+  return job.scanned_rows === null ? 'Running' : meter(job.percent_done / 100, `${job.percent_done}%, ${count(job.scanned_rows)} rows scanned`);
+}
 
 const queueList = (jobs, act) =>
   list(jobs, 'No job is running or waiting.',

@@ -4,7 +4,7 @@
 and the job history holds five hours at the target's rate.
 
 **Invariant.** No row leaves without a right and a record. Every id from 1 up is in exactly one place: the catalog, or the stored table.
-`AuditTest` tries each way to rows, and reads the audit while its rows move at each of the reader's calls.
+`AuditTest` tries each way to rows, and reads the audit while its rows move before, between and after the reader's pages.
 
 ## Who writes a record
 | Option | Further commands for a job | Why not |

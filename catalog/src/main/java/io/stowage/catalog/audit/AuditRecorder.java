@@ -152,8 +152,9 @@ public record AuditRecorder(AuditLog log, IntSupplier clusterVersion) {
     for (KeptResult result : holder.replies().results()) {
       for (SourceObject source : result.sources()) {
         // The first read has the name of an object that has been dropped since.
-        String name = names.nameOfId(source.id()).orElse("");
-        reads.add(new Access(Action.READ, name, source.id(), source.version(), "repeat"));
+        String name = source.isAudit() ? Privilege.AUDIT : names.nameOfId(source.id()).orElse("");
+        long id = source.isAudit() ? ObjectIds.NONE : source.id();
+        reads.add(new Access(Action.READ, name, id, source.version(), "repeat"));
       }
       result.outsideSources().forEach(url -> reads.add(new Access(Action.READ, url, "repeat")));
     }

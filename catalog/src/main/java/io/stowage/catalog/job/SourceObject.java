@@ -15,4 +15,15 @@ public record SourceObject(
     long erasedThrough,
     UserIdentity reader,
     boolean wasOwn,
-    boolean isTemporary) {}
+    boolean isTemporary) {
+  private static final long AUDIT_ID = -1;
+
+  /** The audit has an id of its own only once a part of it is stored. */
+  public static SourceObject audit(UserIdentity reader) {
+    return new SourceObject(AUDIT_ID, 0, 0, reader, false, false);
+  }
+
+  public boolean isAudit() {
+    return id == AUDIT_ID;
+  }
+}

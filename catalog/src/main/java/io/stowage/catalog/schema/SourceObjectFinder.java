@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.UsableLocation;
@@ -58,6 +59,9 @@ public final class SourceObjectFinder {
         && result.sources().stream()
             .allMatch(
                 source -> {
+                  if (source.isAudit()) {
+                    return objects.accessControl().mayRead(source.reader(), Privilege.AUDIT);
+                  }
                   String key = StorageKeys.of(0, source.id());
                   return objects.directory().hasKey(key)
                       ? objects.accessControl().mayRead(source.reader(), key)
@@ -84,6 +88,9 @@ public final class SourceObjectFinder {
   }
 
   private static Optional<SourceObject> sourceOf(Namespace names, Read read) {
+    if (read.name().equals(Privilege.AUDIT)) {
+      return Optional.of(SourceObject.audit(read.reader()));
+    }
     CatalogObjects objects = names.objects();
     Optional<PastTableName> past = PastTableName.parse(read.name());
     if (past.isPresent()) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.request;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.model.external.ExternalTableName;
@@ -141,9 +142,11 @@ public record StatementRequest(
         || statement.reads().stream().noneMatch(StatementRequest::isSystemTable);
   }
 
+  /** The audit does not count, since it takes a grant. */
   public static boolean readsOnlySystemTables(SqlStatement statement) {
     return statement.reads().stream()
             .allMatch(name -> isSystemTable(name) || name.endsWith(ObjectNames.FUNCTION_MARK))
+        && !statement.reads().contains(Privilege.AUDIT)
         && TokenCursor.of(statement.text()).takeUntil(_ -> false).stream()
             .noneMatch(
                 token -> token.isName() && ExternalTableName.FUNCTIONS.contains(token.value()));

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.lifecycle;
 
+import io.stowage.coordinator.session.ResultPermit;
 import io.stowage.coordinator.maintenance.AuditJobGenerator;
 import org.junit.jupiter.api.Test;
 import java.util.List;
@@ -175,8 +176,18 @@ class AuditTest extends InMemoryClusterTestBase {
             "GRANT DELETE ON system.audit TO eve")) {
       assertThat(admin.error(change)).as(change).matches("(42501|42P01|0A000|0LP01|22023) .*");
     }
+    eve.run("CREATE VIEW hers AS TABLE system.audit");
+    List<String> keyed =
+        List.of(
+            "SET job_key = 'a'; SELECT min(id) FROM hers",
+            "SET job_key = 'b'; BEGIN; SELECT min(id) FROM system.audit; CREATE TABLE u (k int); COMMIT");
+    keyed.forEach(eve::run);
+    eve.run(GAPLESS);
+    ResultPermit open = eve.session().permitForLatestResult();
     admin.run("REVOKE finance FROM eve");
     assertThat(eve.error(GAPLESS)).startsWith(DENIED);
+    assertThatThrownBy(open::require).hasMessageContaining("lost a role");
+    keyed.forEach(again -> assertThat(eve.error(again)).doesNotStartWith("no error"));
   }
 
   @Test
@@ -184,13 +195,13 @@ class AuditTest extends InMemoryClusterTestBase {
     fill();
     archive();
     var reader = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
-    for (int call = 1; call <= 7; call++) {
+    for (int call : List.of(1, 3, Integer.MAX_VALUE)) {
       fill();
       AtomicInteger callsLeft = new AtomicInteger(call);
       reader.interceptor =
           (request, send) -> {
-            if ((request instanceof CatalogQuery.ListAudit || request instanceof CatalogCommand<?>)
-                && callsLeft.decrementAndGet() == 0) {
+            if (request instanceof CatalogCommand<?>
+                || (request instanceof CatalogQuery.ListAudit && callsLeft.decrementAndGet() == 0)) {
               archive();
             }
             return send.get();

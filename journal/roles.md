@@ -36,6 +36,5 @@ The method of authentication tells a stranger whether a name is a local user's.
 
 ## What is left
 - A cursor on a view goes on when the view's owner loses a role, as it does after any REVOKE.
-- `pg_default_acl` leaves out the creator's own rights.
 - `information_schema` has no `applicable_roles` or `enabled_roles`.
 - The limit on grants is not checked when default privileges add to them. The limit on the catalog's memory is.

@@ -202,7 +202,7 @@ class RolesTest extends InMemoryClusterTestBase {
     assertThat(eve.run("SELECT count(*) FROM s.made")).isEqualTo("1000");
     assertThat(eve.error("TABLE elsewhere")).startsWith(DENIED);
     assertThat(eve.run("SELECT defaclobjtype, defaclacl FROM pg_default_acl ORDER BY 1"))
-        .isEqualTo("n|{staff=U/ann}\nr|{finance=r/ann}");
+        .isEqualTo("n|{ann=UC/ann,staff=U/ann}\nr|{finance=r/ann}");
   }
 
   @Test
@@ -214,6 +214,8 @@ class RolesTest extends InMemoryClusterTestBase {
 
     assertThat(eve.error("SELECT closed()")).startsWith(DENIED);
     assertThat(eve.run("SELECT shared()")).isEqualTo("2");
+    assertThat(eve.run("SELECT defaclacl FROM pg_default_acl ORDER BY defaclnamespace"))
+        .isEqualTo("{ann=X/ann}\n{staff=X/ann}");
   }
 
   @Test

@@ -72,7 +72,7 @@ record RoleTables(PgObjectDirectory objects) {
                   case FUNCTIONS -> "f";
                   case SCHEMAS -> "n";
                 })
-        .with("defaclacl", RoleTables::accessControlList);
+        .with("defaclacl", this::accessControlList);
   }
 
   /** As in PostgreSQL, what is as for a new user has no row. */
@@ -103,10 +103,18 @@ record RoleTables(PgObjectDirectory objects) {
         .findAny();
   }
 
-  private static List<String> accessControlList(Defaults row) {
+  /** The list for all schemas has the creator's own rights too. Those of one are added to it. */
+  private List<String> accessControlList(Defaults row) {
+    Stream<DefaultGrant> own =
+        row.kind().privileges().stream()
+            .filter(_ -> row.schema().isEmpty())
+            .map(privilege -> new DefaultGrant(row.kind(), row.schema(), row.creator(), privilege));
     Map<String, String> letters =
-        row.grants().stream()
-            .sorted(Comparator.comparingInt(grant -> LETTERS.indexOf(letterOf(grant))))
+        Stream.concat(own, row.grants().stream())
+            .distinct()
+            .sorted(
+                Comparator.comparingLong((DefaultGrant it) -> objects.users().oidOf(it.grantee()))
+                    .thenComparingInt(grant -> LETTERS.indexOf(letterOf(grant))))
             .collect(
                 Collectors.toMap(
                     DefaultGrant::grantee,

@@ -12,7 +12,7 @@
 and takes no condition from its readers; a view that only picks columns needs none. Shared subplans keep their layout, so joins and groupings above them still move nothing.
 EXPLAIN is refused with 42501, and `system.plans` shows such a plan only to those who may read all tables.
 
-PostgreSQL lets conditions that cannot fail into such a view. Here they would change `scanned_rows` and `shuffled_bytes`, which every user sees of her own jobs, so none may enter.
+PostgreSQL lets conditions that cannot fail into such a view. Here they would change `scanned_rows` and `shuffled_bytes`, which every user sees of her own jobs, so none entered at first. [Now they do, and those figures are withheld](../conditions-below-views.md).
 
 **Test.** `HiddenRowsTest`.
 

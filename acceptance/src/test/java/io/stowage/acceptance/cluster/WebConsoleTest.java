@@ -124,6 +124,29 @@ final class WebConsoleTest {
   }
 
   @Test
+  void aRevokedMembershipEndsThePagesOfAResult() throws SQLException {
+    CLUSTER.execute(
+        "CREATE ROLE team; CREATE USER dee PASSWORD 'x' IN ROLE team; GRANT SELECT ON shipments TO team");
+    Map<String, Object> query =
+        Map.of("sql", "TABLE shipments", "settings", Map.of("query_tag", "pages"));
+    String pages = pathOf(run("dee:x", query)) + "/rows?page=";
+    assertThat(call("dee:x", "GET", pages + 0, Map.of()).path("last").asBoolean(true)).isFalse();
+    assertThat(rows(ADMIN, "SELECT user_name, object_name FROM system.audit WHERE query_tag = 'pages'"))
+        .isEqualTo("[[\"dee\",\"shipments\"]]");
+
+    CLUSTER.execute("REVOKE team FROM dee");
+
+    for (JsonNode answer :
+        List.of(
+            call("dee:x", "GET", pages + 0, Map.of()),
+            call("dee:x", "GET", pages + 1, Map.of()),
+            run("dee:x", query))) {
+      assertThat(answer.has("rows")).isFalse();
+      assertThat(answer.toString()).containsAnyOf("42501", "55000");
+    }
+  }
+
+  @Test
   void aJobThatIsSubmittedTwiceUnderOneKeyRunsOnce() throws SQLException {
     CLUSTER.execute("CREATE TABLE depots (id INTEGER)");
     Map<String, Object> insert =

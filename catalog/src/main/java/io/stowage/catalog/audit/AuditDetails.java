@@ -17,8 +17,8 @@ import io.stowage.model.limit.UserLimit;
 import io.stowage.model.access.RoleMembership;
 import io.stowage.model.external.Location;
 import java.util.stream.Stream;
-import io.stowage.catalog.audit.AuditRecord.Access;
-import io.stowage.catalog.audit.AuditRecord.Action;
+import io.stowage.catalog.auditrecord.AuditRecord.Access;
+import io.stowage.catalog.auditrecord.AuditRecord.Action;
 
 /**
  * Says what a command does. It goes by the command, since the recorded text may be cut short before

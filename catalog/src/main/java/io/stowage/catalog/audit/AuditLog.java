@@ -1,5 +1,8 @@
 package io.stowage.catalog.audit;
 
+import io.stowage.catalog.auditrecord.AuditPage;
+import io.stowage.catalog.auditrecord.AuditStatus;
+import io.stowage.catalog.auditrecord.AuditRecord;
 import com.google.common.collect.Iterators;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.TableChange;

@@ -1,5 +1,6 @@
 package io.stowage.catalog.audit;
 
+import io.stowage.catalog.auditrecord.AuditRecord;
 import io.stowage.model.access.UserIdentity;
 import java.util.TreeMap;
 import io.stowage.model.schema.PastTableName;
@@ -28,8 +29,8 @@ import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.schema.ObjectIds;
-import io.stowage.catalog.audit.AuditRecord.Access;
-import io.stowage.catalog.audit.AuditRecord.Action;
+import io.stowage.catalog.auditrecord.AuditRecord.Access;
+import io.stowage.catalog.auditrecord.AuditRecord.Action;
 
 /**
  * Writes the audit, within the very commands that let rows leave or change. So a record costs no

@@ -1,7 +1,7 @@
 package io.stowage.catalog.request;
 
-import io.stowage.catalog.audit.AuditStatus;
-import io.stowage.catalog.audit.AuditPage;
+import io.stowage.catalog.auditrecord.AuditStatus;
+import io.stowage.catalog.auditrecord.AuditPage;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;

@@ -1,6 +1,6 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditRecord;
+import io.stowage.catalog.auditrecord.AuditRecord;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

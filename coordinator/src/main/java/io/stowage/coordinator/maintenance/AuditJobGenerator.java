@@ -9,7 +9,7 @@ import io.stowage.model.type.Value;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import java.util.stream.Collectors;
 import io.stowage.model.access.Privilege;
-import io.stowage.catalog.audit.AuditStatus;
+import io.stowage.catalog.auditrecord.AuditStatus;
 import io.stowage.model.type.DataType;
 import io.stowage.catalog.client.Catalog;
 import java.util.stream.Stream;

@@ -1,4 +1,4 @@
-package io.stowage.catalog.audit;
+package io.stowage.catalog.auditrecord;
 
 import io.stowage.model.access.UserIdentity;
 import java.util.List;
@@ -36,7 +36,7 @@ public record AuditRecord(
    * @param version of the table's rows or the view's definition, or 0
    */
   public record Access(Action action, String object, long objectId, long version, String detail) {
-    Access(Action action, String object, String detail) {
+    public Access(Action action, String object, String detail) {
       this(action, object, ObjectIds.NONE, 0, detail);
     }
   }
@@ -45,12 +45,12 @@ public record AuditRecord(
     return firstId + accesses.size() - 1;
   }
 
-  AuditRecord with(long otherFirstId, String otherText, List<Access> others) {
+  public AuditRecord with(long otherFirstId, String otherText, List<Access> others) {
     return new AuditRecord(otherFirstId, at, user, job, transaction, otherText, queryTag, others);
   }
 
   /** The size of its rows, each of which repeats the statement. */
-  long bytes() {
+  public long bytes() {
     long shared =
         ROW_BYTES
             + user.name().length()

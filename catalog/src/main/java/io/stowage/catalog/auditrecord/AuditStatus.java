@@ -1,4 +1,4 @@
-package io.stowage.catalog.audit;
+package io.stowage.catalog.auditrecord;
 
 /**
  * How far the audit has been archived.

@@ -1,4 +1,4 @@
-package io.stowage.catalog.audit;
+package io.stowage.catalog.auditrecord;
 
 import java.util.List;
 /**

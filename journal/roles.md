@@ -19,6 +19,7 @@ Once `GRANT ... ON ALL TABLES IN SCHEMA public` stopped covering later tables, u
 
 **What a tester found.** A member could SET ROLE, give the role a password and log in as it after a REVOKE. PostgreSQL allows that statement too, but its roles start as NOLOGIN.
 Three system tables went by the login's rights under SET ROLE, and the job API gave its latest page again after a REVOKE. All are fixed.
+A cursor that also read a system table outlived a membership, since its job is unlisted and so gave no number to compare. The test of the audit found that.
 
 ## Logins from a directory
 All of this was reasoned. `DirectoryLoginTest` runs it against Debian's slapd.

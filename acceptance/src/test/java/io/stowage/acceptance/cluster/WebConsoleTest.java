@@ -131,7 +131,9 @@ final class WebConsoleTest {
         Map.of("sql", "TABLE shipments", "settings", Map.of("query_tag", "pages"));
     String pages = pathOf(run("dee:x", query)) + "/rows?page=";
     assertThat(call("dee:x", "GET", pages + 0, Map.of()).path("last").asBoolean(true)).isFalse();
-    assertThat(rows(ADMIN, "SELECT user_name, object_name FROM system.audit WHERE query_tag = 'pages'"))
+    assertThat(
+            rows(
+                ADMIN, "SELECT user_name, object_name FROM system.audit WHERE query_tag = 'pages'"))
         .isEqualTo("[[\"dee\",\"shipments\"]]");
 
     CLUSTER.execute("REVOKE team FROM dee");

@@ -268,7 +268,12 @@ public final class AccessCommandExecutor {
     List<TableGrant> fresh =
         expandGrants(actor, privileges)
             .filter(
-                grant -> accessControl.grants().stored(grant).filter(old -> old.lastUser() == 0).isEmpty())
+                grant ->
+                    accessControl
+                        .grants()
+                        .stored(grant)
+                        .filter(old -> old.lastUser() == 0)
+                        .isEmpty())
             .map(
                 grant ->
                     datesGrants
@@ -291,8 +296,10 @@ public final class AccessCommandExecutor {
     Set<TableGrant> named =
         expandGrants(actor, privileges).collect(Collectors.toCollection(TreeSet::new));
     if (privileges.tables().isEmpty()) {
-      accessControl.grants().grants.removeIf(
-          grant -> onAllTables(grant).filter(named::contains).isPresent());
+      accessControl
+          .grants()
+          .grants
+          .removeIf(grant -> onAllTables(grant).filter(named::contains).isPresent());
       return;
     }
     for (TableGrant grant : named) {

@@ -4,27 +4,17 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.model.access.BuiltInUsers;
-import io.stowage.model.access.DefaultGrant;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
-import io.stowage.model.table.Table;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SequencedSet;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -326,12 +316,12 @@ public final class AccessControl {
   }
 
   private boolean mayCreateIn(CatalogUser user, String openByDefault) {
-    return !grants.isClosed(openByDefault)
-        || has(user, Privilege.CREATE, openByDefault);
+    return !grants.isClosed(openByDefault) || has(user, Privilege.CREATE, openByDefault);
   }
 
   boolean isAudit(String key) {
-    return directory.scopedNameOf(key).endsWith(Privilege.AUDIT) && nameOf(key).equals(Privilege.AUDIT);
+    return directory.scopedNameOf(key).endsWith(Privilege.AUDIT)
+        && nameOf(key).equals(Privilege.AUDIT);
   }
 
   private static StowageException readOnly() {
@@ -404,5 +394,4 @@ public final class AccessControl {
                         ? Privilege.USAGE
                         : isFunction ? "EXECUTE" : required.right()));
   }
-
 }

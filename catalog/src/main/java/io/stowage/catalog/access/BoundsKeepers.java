@@ -1,15 +1,20 @@
 package io.stowage.catalog.access;
 
-import java.util.Optional;
-import io.stowage.model.access.BuiltInUsers;
 import io.stowage.catalog.job.TableChange;
-import io.stowage.model.table.Table;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.table.Table;
+import java.util.Optional;
+
 /** Knows who may see a table's range bounds, which can be keys of other tables' rows. */
 public record BoundsKeepers(OwnerStore owners, RoleGraph roles) {
   /** Whether a table has range bounds that reading it does not entitle the user to. */
   public boolean hidesBoundsFrom(String user, String table) {
-    return owners.of(table).boundsKnownTo().filter(known -> !roles.inherits(user, known)).isPresent()
+    return owners
+            .of(table)
+            .boundsKnownTo()
+            .filter(known -> !roles.inherits(user, known))
+            .isPresent()
         && !roles.isSuperuser(user)
         && !user.equals(UserIdentity.SYSTEM.name());
   }
@@ -49,18 +54,21 @@ public record BoundsKeepers(OwnerStore owners, RoleGraph roles) {
   /** Keeps a table's range bounds from its readers. */
   public void hideBounds(String key) {
     TableOwnership old = owners.of(key);
-    owners.put(new TableOwnership(key, old.owner(), old.claimed(), Optional.of(keeperOfBounds(key))));
+    owners.put(
+        new TableOwnership(key, old.owner(), old.claimed(), Optional.of(keeperOfBounds(key))));
   }
 
   /** The user who took a table's range bounds from other tables, if anybody did. */
   public Optional<UserIdentity> borrowerOfBounds(String key) {
-    return owners.of(key)
+    return owners
+        .of(key)
         .boundsKnownTo()
         .map(name -> roles.find(name).orElse(CatalogUser.ADMIN).principal());
   }
 
   public void setBorrowerOfBounds(String key, Optional<UserIdentity> borrower) {
-    owners.put(new TableOwnership(
+    owners.put(
+        new TableOwnership(
             key,
             owners.ownerOf(key),
             owners.of(key).claimed(),

@@ -1,12 +1,13 @@
 package io.stowage.catalog.access;
 
-import io.stowage.model.access.Privilege;
-import java.util.Optional;
-import java.util.NavigableSet;
-import java.util.Set;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.access.Privilege;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+
 /** The grants on tables, views and schemas, by their keys. It decides nothing. */
 public final class GrantStore {
   public static final int MAX_GRANTS = 100_000;
@@ -81,5 +82,4 @@ public final class GrantStore {
   private static TableGrant firstOn(String table) {
     return new TableGrant(table, "", Privilege.SELECT);
   }
-
 }

@@ -1,15 +1,16 @@
 package io.stowage.catalog.access;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.table.SqlIdentifiers;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.LinkedHashSet;
-import io.stowage.model.error.StowageException;
-import java.util.List;
-import io.stowage.model.error.SqlState;
+
 /**
- * Knows which names ordinary users have taken, so that nobody fills a stranger's table in the belief
- * that it is his own.
+ * Knows which names ordinary users have taken, so that nobody fills a stranger's table in the
+ * belief that it is his own.
  */
 public final class NameClaims {
   private static final int MAX_EXPECTED_NAMES = 10_000;
@@ -69,8 +70,8 @@ public final class NameClaims {
   /** Notes that a user has given an object its name. */
   public void noteNamedBy(String user, String key) {
     if (!roles.isSuperuser(user)) {
-      owners.put(new TableOwnership(key, owners.ownerOf(key), true, owners.of(key).boundsKnownTo()));
+      owners.put(
+          new TableOwnership(key, owners.ownerOf(key), true, owners.of(key).boundsKnownTo()));
     }
   }
-
 }

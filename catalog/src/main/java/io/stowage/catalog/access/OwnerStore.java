@@ -1,11 +1,12 @@
 package io.stowage.catalog.access;
 
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.Optional;
 import io.stowage.model.access.BuiltInUsers;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
+
 /** The owners of tables, views and schemas, by their keys. */
 public final class OwnerStore {
   private final Map<String, TableOwnership> owners = new TreeMap<>();

@@ -1,17 +1,18 @@
 package io.stowage.catalog.access;
 
-import io.stowage.model.access.DefaultGrant;
-import io.stowage.model.access.BuiltInUsers;
-import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.error.StowageException;
-import io.stowage.model.error.SqlState;
-import java.util.Set;
-import io.stowage.model.access.Privilege;
-import java.util.Optional;
-import io.stowage.model.schema.ObjectIds;
-import java.util.function.Predicate;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.DefaultGrant;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.ObjectNames;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
 /** Keeps owners and grants in step with the objects and users that come and go. */
 public final class RightsEditor {
   private final AccessControl access;
@@ -145,5 +146,4 @@ public final class RightsEditor {
     granted.removeIf(grant -> grant.grantee().equals(name));
     access.bounds().forgetUser(name);
   }
-
 }

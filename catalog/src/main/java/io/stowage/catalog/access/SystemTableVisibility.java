@@ -1,7 +1,7 @@
 package io.stowage.catalog.access;
 
-import io.stowage.model.access.Privilege;
 import io.stowage.catalog.job.JobRecord;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.PastTableName;
 import java.util.Optional;

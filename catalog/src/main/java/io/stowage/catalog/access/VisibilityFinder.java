@@ -1,13 +1,14 @@
 package io.stowage.catalog.access;
 
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserIdentity;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.TreeSet;
-import io.stowage.model.access.UserIdentity;
+
 /** Finds the tables that the system tables list for a user. */
 public record VisibilityFinder(AccessControl access) {
   /**
@@ -33,7 +34,10 @@ public record VisibilityFinder(AccessControl access) {
         access.owners().stream()
             .filter(each -> each.boundsKnownTo().isPresent())
             .map(TableOwnership::table)
-            .filter(key -> access.bounds().hidesBoundsFrom(user.name(), key) && access.mayRead(principal, key))
+            .filter(
+                key ->
+                    access.bounds().hidesBoundsFrom(user.name(), key)
+                        && access.mayRead(principal, key))
             .flatMap(key -> nameOf.apply(key).stream())
             .collect(Collectors.toSet()));
   }
@@ -61,5 +65,4 @@ public record VisibilityFinder(AccessControl access) {
         .forEach(each -> nameOf.apply(each.table()).ifPresent(tables::add));
     return Optional.of(tables);
   }
-
 }

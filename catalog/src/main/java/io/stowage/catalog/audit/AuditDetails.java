@@ -1,24 +1,24 @@
 package io.stowage.catalog.audit;
 
-import java.util.Optional;
-import java.time.Duration;
-import io.stowage.model.access.DirectoryUser;
-import java.util.List;
-import java.util.OptionalLong;
-import io.stowage.model.access.AccessCommand;
-import io.stowage.catalog.job.TableChange;
-import io.stowage.model.schema.SchemaCommand;
 import com.google.common.collect.Iterables;
-import java.util.stream.Collectors;
-import io.stowage.model.access.Privilege;
-import java.util.Locale;
 import com.google.common.collect.Lists;
-import io.stowage.model.limit.UserLimit;
-import io.stowage.model.access.RoleMembership;
-import io.stowage.model.external.Location;
-import java.util.stream.Stream;
 import io.stowage.catalog.auditrecord.AuditRecord.Access;
 import io.stowage.catalog.auditrecord.AuditRecord.Action;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.DirectoryUser;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.access.RoleMembership;
+import io.stowage.model.external.Location;
+import io.stowage.model.limit.UserLimit;
+import io.stowage.model.schema.SchemaCommand;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Says what a command does. It goes by the command, since the recorded text may be cut short before

@@ -1,33 +1,34 @@
 package io.stowage.catalog.audit;
 
-import io.stowage.catalog.auditrecord.AuditPage;
-import io.stowage.catalog.auditrecord.AuditStatus;
-import io.stowage.catalog.auditrecord.AuditRecord;
-import com.google.common.collect.Iterators;
-import io.stowage.catalog.job.JobFailure;
-import io.stowage.catalog.job.TableChange;
-import io.stowage.model.error.StowageException;
-import java.util.ArrayList;
-import io.stowage.catalog.codec.ProtoCodec;
-import io.stowage.model.table.DataFile;
-import java.util.Iterator;
-import com.google.common.collect.Lists;
-import java.util.Optional;
 import com.github.luben.zstd.Zstd;
-import java.time.Duration;
-import java.util.List;
-import java.util.OptionalLong;
-import io.stowage.model.type.Value;
-import io.stowage.model.table.FieldStatistics;
-import io.stowage.catalog.paging.PageKey;
-import io.stowage.catalog.time.CatalogTime;
-import com.google.common.primitives.Longs;
-import io.stowage.catalog.paging.PagedSortedMap;
-import io.stowage.catalog.job.JobSubmission;
-import io.stowage.model.error.SqlState;
+import com.google.common.collect.Iterators;
+import com.google.common.collect.Lists;
 import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.stowage.catalog.auditrecord.AuditPage;
+import io.stowage.catalog.auditrecord.AuditRecord;
+import io.stowage.catalog.auditrecord.AuditStatus;
 import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.paging.PageKey;
+import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.type.Value;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
+
 /**
  * The newest rows of {@code system.audit}. They are numbered from 1 without gaps, and each is in
  * exactly one place:

@@ -1,6 +1,7 @@
 package io.stowage.catalog.auditrecord;
 
 import java.util.List;
+
 /**
  * Some of the records that the catalog holds, the newest first. Empty if there are no more.
  *

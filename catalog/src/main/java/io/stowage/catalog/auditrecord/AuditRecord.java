@@ -1,8 +1,9 @@
 package io.stowage.catalog.auditrecord;
 
 import io.stowage.model.access.UserIdentity;
-import java.util.List;
 import io.stowage.model.schema.ObjectIds;
+import java.util.List;
+
 /**
  * What one command of the catalog has let a user do. Each access is a row of {@code system.audit}.
  *

@@ -70,11 +70,14 @@ public record JobReadWriteSet(
         target,
         purpose,
         expanded.stream().collect(Collectors.toMap(View::name, View::version)),
-        subpartition, unpinned, filtersHiddenRows);
+        subpartition,
+        unpinned,
+        filtersHiddenRows);
   }
 
   public JobReadWriteSet reading(List<String> sources, boolean filtersHidden) {
-    return new JobReadWriteSet(assumptions, target, purpose, views, subpartition, sources, filtersHidden);
+    return new JobReadWriteSet(
+        assumptions, target, purpose, views, subpartition, sources, filtersHidden);
   }
 
   /** Whether it reads anything of which the audit must know. */

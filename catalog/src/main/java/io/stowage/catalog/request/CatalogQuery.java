@@ -1,12 +1,12 @@
 package io.stowage.catalog.request;
 
-import io.stowage.catalog.auditrecord.AuditStatus;
-import io.stowage.catalog.auditrecord.AuditPage;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.auditrecord.AuditPage;
+import io.stowage.catalog.auditrecord.AuditStatus;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.LayoutUsage;
@@ -350,7 +350,8 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   record ReadNights(UserIdentity user, NightCall call) implements CatalogQuery<NightReply> {}
 
   /**
-   * A page of the audit's records that the catalog holds. {@link ReadTables} checks the right to it.
+   * A page of the audit's records that the catalog holds. {@link ReadTables} checks the right to
+   * it.
    *
    * @param before the first id of the last page's last record, or the greatest number
    */

@@ -1,8 +1,8 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.catalog.access.GrantStore;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.GrantStore;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.MetadataSize;
@@ -171,7 +171,8 @@ public final class CatalogMemoryLimit {
 
   private long copiedBytesOfOwner(String key) {
     AccessControl access = objects.accessControl();
-    return access.owners()
+    return access
+        .owners()
         .ownedBy(access.ownerOf(key))
         .filter(
             own ->

@@ -304,7 +304,8 @@ public record CatalogTransaction(
         .filter(
             origin ->
                 objects
-                    .accessControl().bounds()
+                    .accessControl()
+                    .bounds()
                     .haveSameKeeperOfBounds(committedKeyOf(origin.name()), privateKeyOf(name)))
         .flatMap(
             origin ->

@@ -217,7 +217,8 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
     String key = objects().directory().put(names().scopedNameForChange(name), last.tableId());
     objects().history().beforeChange(key);
     access().owners().setOwner(key, owner);
-    access().grants()
+    access()
+        .grants()
         .addGrants(
             dropped.grants().stream()
                 .filter(grant -> !gone.contains(grant.grantee()))

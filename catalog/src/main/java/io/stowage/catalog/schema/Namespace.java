@@ -1,6 +1,5 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.model.schema.ObjectIds;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Streams;
 import io.stowage.catalog.naming.StorageKeys;
@@ -9,6 +8,7 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
@@ -80,7 +80,8 @@ public final class Namespace {
 
   /** The name of a key, unless it is hidden from this session. */
   public Optional<String> nameOf(String key) {
-    return Optional.of(objects.directory().nameOf(key)).filter(name -> keyOf(name).equals(key) || key.equals(Privilege.AUDIT));
+    return Optional.of(objects.directory().nameOf(key))
+        .filter(name -> keyOf(name).equals(key) || key.equals(Privilege.AUDIT));
   }
 
   /** Empty if the session sees no such object. */

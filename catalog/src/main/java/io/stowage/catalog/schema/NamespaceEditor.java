@@ -1,7 +1,7 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.catalog.access.NameClaims;
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.NameClaims;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.table.MetadataSize;
@@ -158,7 +158,11 @@ public record NamespaceEditor(Namespace names, UserIdentity user) {
   /** Throws if the name was taken by a user whom the job's planner has not found entitled. */
   void requireUnclaimed(String table, Optional<String> entitled) {
     Optional<String> claimant =
-        names.objects().accessControl().claims().claimantAgainst(user.currentName(), names.keyOf(table));
+        names
+            .objects()
+            .accessControl()
+            .claims()
+            .claimantAgainst(user.currentName(), names.keyOf(table));
     if (claimant.isPresent() && !claimant.equals(entitled)) {
       throw NameClaims.claimed(table, claimant.get());
     }

@@ -1,10 +1,10 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.catalog.access.VisibilityFinder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.access.VisibilityFinder;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.reply.MaterializedTable;
 import io.stowage.catalog.reply.SchemaObject;
@@ -119,13 +119,15 @@ public record NamespaceReader(Namespace names) {
             .toList();
     Map<String, String> claimants = new HashMap<>();
     for (RequiredPrivilege need : needs) {
-      accessControl().claims()
+      accessControl()
+          .claims()
           .claimantAgainst(user.currentName(), names.keyOf(need.table()))
           .filter(_ -> accessControl().isSuperuser(user.currentName()))
           .ifPresent(claimant -> claimants.put(need.table(), claimant));
     }
     found.stream()
-        .filter(name -> accessControl().bounds().hidesBoundsFrom(user.currentName(), names.keyOf(name)))
+        .filter(
+            name -> accessControl().bounds().hidesBoundsFrom(user.currentName(), names.keyOf(name)))
         .filter(name -> !knowsBoundsAnyway(user, names.keyOf(name)))
         .forEach(hiddenBounds::add);
     return new RequiredObjects(

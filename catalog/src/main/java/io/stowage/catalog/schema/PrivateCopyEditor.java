@@ -236,7 +236,8 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
       access().editor().copy(StorageKeys.of(0, id), key);
     } else {
       Optional<DroppedTable> dropped = objects().history().index().dropped(id);
-      access().owners()
+      access()
+          .owners()
           .setOwner(
               key,
               dropped
@@ -246,7 +247,8 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
                   .orElse(user.currentName()));
       dropped.ifPresent(
           table ->
-              access().grants()
+              access()
+                  .grants()
                   .addGrants(
                       table.grants().stream()
                           .filter(

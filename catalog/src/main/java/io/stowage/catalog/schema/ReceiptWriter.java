@@ -172,16 +172,16 @@ public record ReceiptWriter(Namespace names) {
   /** The objects that a command would change. */
   public Collection<String> changedBy(JobRecord job, SchemaCommand command) {
     return switch (command) {
-          case SchemaCommand.CommitTransaction _ ->
-              names.transaction().map(open -> List.copyOf(open.names())).orElse(List.of());
-          case SchemaCommand.DropObjects _, SchemaCommand.PurgeTables _ ->
-              withDependents(job, command.objects());
-          case SchemaCommand.RenameObject rename when ObjectNames.isSchema(rename.name()) ->
-              Stream.concat(Stream.of(rename.name()), names.membersOf(rename.name()).stream())
-                  .flatMap(name -> Stream.of(name, rename.newName() + ObjectNames.localName(name)))
-                  .toList();
-          default -> command.objects();
-        };
+      case SchemaCommand.CommitTransaction _ ->
+          names.transaction().map(open -> List.copyOf(open.names())).orElse(List.of());
+      case SchemaCommand.DropObjects _, SchemaCommand.PurgeTables _ ->
+          withDependents(job, command.objects());
+      case SchemaCommand.RenameObject rename when ObjectNames.isSchema(rename.name()) ->
+          Stream.concat(Stream.of(rename.name()), names.membersOf(rename.name()).stream())
+              .flatMap(name -> Stream.of(name, rename.newName() + ObjectNames.localName(name)))
+              .toList();
+      default -> command.objects();
+    };
   }
 
   /** As {@link #committing}, for a command that the catalog executes itself. */

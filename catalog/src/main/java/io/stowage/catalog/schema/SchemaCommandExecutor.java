@@ -149,7 +149,8 @@ public final class SchemaCommandExecutor {
     editor.requireOwned(name, ObjectKind.FUNCTION);
     Optional<String> claimant =
         objects
-            .accessControl().claims()
+            .accessControl()
+            .claims()
             .claimantAgainst(actor.name(), names.keyOf(name))
             .filter(owner -> objects.hasDatedGrants() && !owner.equals(ObjectNames.schemaOf(name)));
     if (claimant.isPresent()) {

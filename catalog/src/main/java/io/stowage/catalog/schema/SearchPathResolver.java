@@ -119,7 +119,8 @@ public record SearchPathResolver(Namespace names, UserIdentity user) {
             && access.isSuperuser(user.currentName())
             && hiddenOwners.stream().anyMatch(access::isSuperuser);
     return (divertsRows || schemas.getFirst().equals(ObjectNames.PUBLIC_SCHEMA))
-        && access.claims()
+        && access
+            .claims()
             .claimantAgainst(user.currentName(), keys.getFirst())
             .filter(claimant -> !hiddenOwners.stream().allMatch(claimant::equals))
             .isPresent();

@@ -1,6 +1,5 @@
 package io.stowage.catalog.schema;
 
-import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.access.UsableLocation;
@@ -8,6 +7,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.job.SourceObject;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;

@@ -174,7 +174,10 @@ public final class TableHistory {
         && copy.goals().erasedThrough() <= tables.versionsOf(key).goals().erasedThrough()
         && own.owner().equals(ownerOf(key))
         && own.definition().history().equals(definitions.of(key).history())
-        && own.grants().stream().map(grant -> grant.on(key)).toList().equals(access.grants().grantsOf(key));
+        && own.grants().stream()
+            .map(grant -> grant.on(key))
+            .toList()
+            .equals(access.grants().grantsOf(key));
   }
 
   private Optional<String> newNameOf(long id, TableState copy) {
@@ -313,7 +316,10 @@ public final class TableHistory {
         .map(
             version ->
                 new TableState(
-                    version, versions.goals(), attributesOf(key), access.bounds().borrowerOfBounds(key)));
+                    version,
+                    versions.goals(),
+                    attributesOf(key),
+                    access.bounds().borrowerOfBounds(key)));
   }
 
   /** Those with which a table is dropped, if this transaction commits without a copy of it. */

@@ -30,7 +30,8 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
     Optional<String> schema = new UserSchemas(names.published()).droppedWith(user);
     names
         .objects()
-        .accessControl().editor()
+        .accessControl()
+        .editor()
         .requireOwnsNothing(user, key -> !schema.equals(Optional.of(key)));
     schema.ifPresent(names.objects()::remove);
   }
@@ -46,7 +47,11 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
   @Override
   public void replaceAtCommit(CatalogUser successor) {
     CatalogTransaction transaction = names.transaction().orElseThrow(CatalogTransaction::lost);
-    names.objects().accessControl().editor().requireOwnsNothing(successor.name(), transaction::isOwnKey);
+    names
+        .objects()
+        .accessControl()
+        .editor()
+        .requireOwnsNothing(successor.name(), transaction::isOwnKey);
     transaction.workspace().successors.put(successor.name(), successor);
     transaction.names().forEach(transaction::revokeFromReplacedUsers);
   }
@@ -88,12 +93,16 @@ public record TransactionUserChanges(Namespace names) implements UserCompanions 
         throw CatalogTransaction.conflict(
             "user \"%s\" was dropped by another session".formatted(successor.name()));
       }
-      accessControl.editor().requireOwnsNothing(
-          successor.name(),
-          key ->
-              !transaction.isOwnKey(key)
-                  && !transaction.names().contains(names.objects().directory().scopedNameOf(key))
-                  && !schemas.droppedWith(successor.name()).equals(Optional.of(key)));
+      accessControl
+          .editor()
+          .requireOwnsNothing(
+              successor.name(),
+              key ->
+                  !transaction.isOwnKey(key)
+                      && !transaction
+                          .names()
+                          .contains(names.objects().directory().scopedNameOf(key))
+                      && !schemas.droppedWith(successor.name()).equals(Optional.of(key)));
     }
     for (CatalogUser successor : successors) {
       schemas

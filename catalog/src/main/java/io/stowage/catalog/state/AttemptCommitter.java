@@ -1,7 +1,7 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobRecord;
@@ -176,7 +176,9 @@ final class AttemptCommitter {
     if (change instanceof TableChange.Rewrite) {
       history.noteRewrite(key, !job.submission().principal().equals(UserIdentity.SYSTEM));
     }
-    accessControl.editor().recordChange(job.submission().principal().currentName(), key, command.change());
+    accessControl
+        .editor()
+        .recordChange(job.submission().principal().currentName(), key, command.change());
     Optional<Table> before = tables.table(key);
     next.ifPresentOrElse(versions -> tables.publishChange(key, versions), () -> tables.drop(key));
     if (change instanceof TableChange.Rewrite && isUnobtrusive(job)) {
@@ -186,12 +188,14 @@ final class AttemptCommitter {
     updateDependents.run();
     noteInAudit.run();
     if (next.isPresent() && nodes.clusterVersion() >= SoftwareRelease.STRICT_RIGHTS_VERSION) {
-      accessControl.bounds().recordBounds(
-          job.submission().principal().currentName(),
-          key,
-          change,
-          tables.table(key).orElseThrow(),
-          attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
+      accessControl
+          .bounds()
+          .recordBounds(
+              job.submission().principal().currentName(),
+              key,
+              change,
+              tables.table(key).orElseThrow(),
+              attempt.purpose() == JobPurpose.BORROWING_BOUNDS);
     }
     if (next.isPresent()
         && nodes.clusterVersion() >= SoftwareRelease.CATALOG_ERASURE_VERSION
@@ -259,7 +263,10 @@ final class AttemptCommitter {
    * A job is done only with two copies of its whole output, and a claimed name has its own checks.
    */
   private boolean mayPatch(JobRecord job, String key) {
-    return accessControl.claims().claimantAgainst(job.submission().principal().currentName(), key).isEmpty()
+    return accessControl
+            .claims()
+            .claimantAgainst(job.submission().principal().currentName(), key)
+            .isEmpty()
         && tables.manifest(key).orElseThrow().files().stream()
             .allMatch(
                 file ->

@@ -1,8 +1,8 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;

@@ -1,13 +1,12 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.access.TableOwnership;
-import io.stowage.catalog.audit.AuditLog;
 import com.google.common.collect.Maps;
-import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.GrantedLocation;
 import io.stowage.catalog.access.PoolMembership;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.access.TableOwnership;
+import io.stowage.catalog.audit.AuditLog;
 import io.stowage.catalog.history.JobHistoryImage;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
@@ -63,7 +62,12 @@ public final class CatalogImage {
           JobHistoryImage.EMPTY,
           Map.of(),
           HistoryImage.EMPTY,
-          new SchemaImage(ObjectDirectory.Image.EMPTY, List.of(), List.of(), new PagedSortedMap(), AuditLog.Image.EMPTY));
+          new SchemaImage(
+              ObjectDirectory.Image.EMPTY,
+              List.of(),
+              List.of(),
+              new PagedSortedMap(),
+              AuditLog.Image.EMPTY));
 
   private static final JobFailure FORGOTTEN_OUTCOME =
       new JobFailure(
@@ -112,8 +116,8 @@ public final class CatalogImage {
   }
 
   /**
-   * The names of all objects, the schemas, views and comments, the sessions' workspaces, the
-   * nights and the audit.
+   * The names of all objects, the schemas, views and comments, the sessions' workspaces, the nights
+   * and the audit.
    */
   record SchemaImage(
       ObjectDirectory.Image directory,

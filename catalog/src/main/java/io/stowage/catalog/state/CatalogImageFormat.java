@@ -1,14 +1,13 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditLog;
-import java.util.function.BiFunction;
-import com.google.protobuf.ByteString;
 import com.google.common.collect.Iterators;
 import com.google.common.collect.Multimaps;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.audit.AuditLog;
 import io.stowage.catalog.codec.CatalogFileSignature;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ImageProto.ImagePart;
@@ -35,6 +34,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
 /**
  * Writes an image as a stream of small messages, so that neither writing nor reading needs a second
@@ -216,7 +216,11 @@ final class CatalogImageFormat {
     }
     var schemas =
         new CatalogImage.SchemaImage(
-            new ObjectDirectory.Image(lastId, ids), definitions, workspaces, nights.build(), new AuditLog.Image(audit, auditBlocks.build()));
+            new ObjectDirectory.Image(lastId, ids),
+            definitions,
+            workspaces,
+            nights.build(),
+            new AuditLog.Image(audit, auditBlocks.build()));
     return new CatalogImage(
         head.withGrants(grants),
         jobs,

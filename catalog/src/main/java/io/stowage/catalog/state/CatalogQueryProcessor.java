@@ -1,11 +1,11 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditLog;
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.audit.AuditLog;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.night.NightCallProcessor;

@@ -1,8 +1,8 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.audit.AuditLog;
 import io.stowage.catalog.audit.AuditRecorder;
-import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.night.NightCallProcessor;
 import io.stowage.catalog.night.NightRecorder;

@@ -1,7 +1,7 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.schema.CatalogObjects;

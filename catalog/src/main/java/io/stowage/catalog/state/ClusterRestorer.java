@@ -117,10 +117,12 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
     image.head.users().stream()
         .filter(user -> user.name().equals(BuiltInUsers.ADMIN))
         .forEach(access.editor()::adoptAdmin);
-    access.editor().adopt(
-        users,
-        image.head.owners().stream().filter(owner -> isPublished(owner.table())).toList(),
-        image.head.grants().stream().filter(grant -> isPublished(grant.table())).toList());
+    access
+        .editor()
+        .adopt(
+            users,
+            image.head.owners().stream().filter(owner -> isPublished(owner.table())).toList(),
+            image.head.grants().stream().filter(grant -> isPublished(grant.table())).toList());
     if (stores.objects().hasDatedGrants()) {
       access.editor().closeToLaterUsers();
     }

@@ -1,18 +1,18 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.job.KeyHolder;
-import io.stowage.catalog.audit.AuditRecorder;
-import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.UsableLocation;
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.KeyHolder;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.WriterHold;
 import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.replay.VersionFiveKeys;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.time.CatalogTime;

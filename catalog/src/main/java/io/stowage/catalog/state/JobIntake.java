@@ -1,10 +1,9 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.audit.AuditRecorder;
-import java.util.OptionalLong;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.audit.AuditRecorder;
 import io.stowage.catalog.job.HeldFailure;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
@@ -41,6 +40,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /** Records new jobs, once for each key, and runs those that need no workers. */

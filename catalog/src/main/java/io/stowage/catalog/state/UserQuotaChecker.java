@@ -1,6 +1,5 @@
 package io.stowage.catalog.state;
 
-import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.job.JobFailure;
@@ -11,6 +10,7 @@ import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.schema.CatalogMemoryLimit;
 import io.stowage.catalog.schema.TableHistory;
 import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -191,7 +191,8 @@ record UserQuotaChecker(
   /** As older logs were applied: of all the tables and copies of one name, the largest counts. */
   private long bytesByName(String user) {
     Map<String, Long> bytes = new HashMap<>();
-    accessControl.owners()
+    accessControl
+        .owners()
         .ownedBy(user)
         .forEach(
             key -> {

@@ -1,11 +1,11 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.auditrecord.AuditRecord;
 import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.stowage.catalog.auditrecord.AuditRecord;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.JobState;

@@ -36,7 +36,10 @@ public record EndedJobTotals(
     Map<JobState, Long> counts = new EnumMap<>(jobs);
     counts.merge(job.state(), 1L, Long::sum);
     JobMetrics all = job.metrics();
-    JobMetrics done = job.state() == JobState.DONE && !job.submission().filtersHiddenRows() ? all : JobMetrics.NONE;
+    JobMetrics done =
+        job.state() == JobState.DONE && !job.submission().filtersHiddenRows()
+            ? all
+            : JobMetrics.NONE;
     return new EndedJobTotals(
         counts,
         queuedMs + all.queuedMs(),

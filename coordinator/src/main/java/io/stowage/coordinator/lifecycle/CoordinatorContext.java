@@ -129,7 +129,9 @@ record CoordinatorContext(
                                                 metrics::notePlanBytes,
                                                 () -> planner.plan(request, input, job))))));
     notices.accept(snapshot.external().notices());
-    return planned.madeFrom(snapshot, request.statement()).readingOutside(snapshot.external().sources());
+    return planned
+        .madeFrom(snapshot, request.statement())
+        .readingOutside(snapshot.external().sources());
   }
 
   /**

@@ -464,6 +464,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     JobCatalogClient jobClient = context.newJobClient(submission);
     if (submission.isListed()) {
       cancellation.belongsTo(jobClient::answeringId);
+    } else {
+      cancellation.belongsToUnlisted(jobClient::answeringId);
     }
     AttemptOutcome.Final last =
         runJob.apply(

@@ -1,18 +1,19 @@
 package io.stowage.coordinator.maintenance;
 
+import io.stowage.catalog.auditrecord.AuditStatus;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.systemtables.SystemTableScanInliner;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
 import java.time.Duration;
 import java.util.List;
-import io.stowage.model.type.ValueTextFormat;
-import io.stowage.model.table.SqlIdentifiers;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.model.type.Value;
-import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import java.util.stream.Collectors;
-import io.stowage.model.access.Privilege;
-import io.stowage.catalog.auditrecord.AuditStatus;
-import io.stowage.model.type.DataType;
-import io.stowage.catalog.client.Catalog;
 import java.util.stream.Stream;
+
 /**
  * Moves the audit's rows from the catalog to its stored table, and drops the days of that which
  * have expired. The catalog publishes an append only if it has just the next rows, so one that runs

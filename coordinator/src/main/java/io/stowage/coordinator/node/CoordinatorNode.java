@@ -1,6 +1,5 @@
 package io.stowage.coordinator.node;
 
-import io.stowage.coordinator.maintenance.AuditJobGenerator;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
@@ -12,6 +11,7 @@ import io.stowage.coordinator.activity.LocalActivity;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.maintenance.AuditJobGenerator;
 import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;

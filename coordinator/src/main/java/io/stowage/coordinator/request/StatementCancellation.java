@@ -24,6 +24,7 @@ public final class StatementCancellation {
   private @Nullable Runnable release;
   private volatile boolean clientGone;
   private volatile Supplier<OptionalLong> job = OptionalLong::empty;
+  private volatile boolean isUnlisted;
   private volatile List<String> notices = List.of();
 
   /** Work that stops when its thread is interrupted. */
@@ -86,12 +87,24 @@ public final class StatementCancellation {
 
   /** Says which job would be cancelled. Its id is known only once the catalog has recorded it. */
   public void belongsTo(Supplier<OptionalLong> jobId) {
+    isUnlisted = false;
     job = jobId;
+  }
+
+  /** Likewise for a query that has a record in the catalog, but is no job to its user. */
+  public void belongsToUnlisted(Supplier<OptionalLong> recordId) {
+    isUnlisted = true;
+    job = recordId;
+  }
+
+  /** The id of the statement's record, whether or not {@code system.jobs} lists that. */
+  public OptionalLong recordId() {
+    return job.get();
   }
 
   /** Lets go of all that it was given of a statement that has ended, except for the job's id. */
   public void forgetStatement() {
-    OptionalLong id = jobId();
+    OptionalLong id = recordId();
     job = () -> id;
     synchronized (this) {
       release = null;
@@ -99,7 +112,7 @@ public final class StatementCancellation {
   }
 
   public OptionalLong jobId() {
-    return job.get();
+    return isUnlisted ? OptionalLong.empty() : job.get();
   }
 
   /** Notes that the client has disconnected from a job that keeps running without it. */

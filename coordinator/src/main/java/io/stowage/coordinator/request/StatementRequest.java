@@ -1,8 +1,8 @@
 package io.stowage.coordinator.request;
 
-import io.stowage.model.access.Privilege;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.bind.ParameterValue;

@@ -87,7 +87,7 @@ public final class ClientSession implements AutoCloseable {
 
   /** The right to read on in the result of the statement that has just run. */
   public ResultPermit permitForLatestResult() {
-    return new ResultPermit(executor, settings.actingAs(user), latestJobId());
+    return new ResultPermit(executor, settings.actingAs(user), openStatements.latestRecordId());
   }
 
   public SqlTimeZone timeZone() {

@@ -114,6 +114,10 @@ final class OpenStatements {
     return active == null ? OptionalLong.empty() : active.cancellation.jobId();
   }
 
+  synchronized OptionalLong latestRecordId() {
+    return active == null ? OptionalLong.empty() : active.cancellation.recordId();
+  }
+
   /** Runs a wait that precedes a statement, and that {@link #cancel} ends too. */
   <T> T waiting(Optional<Duration> limit, Supplier<T> wait) {
     var cancellation = new StatementCancellation();

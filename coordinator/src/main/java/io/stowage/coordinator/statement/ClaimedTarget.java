@@ -1,7 +1,6 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.access.NameClaims;
-import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.ReadTablesReply;

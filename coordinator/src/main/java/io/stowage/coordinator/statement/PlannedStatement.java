@@ -1,10 +1,9 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.sql.statement.SqlStatement;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.catalogclient.PinnedInputs;
-import io.stowage.model.table.View;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.statement;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
@@ -19,6 +17,7 @@ import io.stowage.coordinator.external.ExternalData;
 import io.stowage.coordinator.external.ExternalTableResolver;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -51,6 +50,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
@@ -123,7 +123,10 @@ public record PlanningSnapshot(
         name ->
             stored
                 .find(name)
-                .or(() -> SystemTableScanInliner.find(name).filter(_ -> hasAudit || !name.equals(Privilege.AUDIT)))
+                .or(
+                    () ->
+                        SystemTableScanInliner.find(name)
+                            .filter(_ -> hasAudit || !name.equals(Privilege.AUDIT)))
                 .or(
                     () ->
                         PlanningClock.untimed(
@@ -203,7 +206,8 @@ public record PlanningSnapshot(
   }
 
   public StatementBinder binder() {
-    return new StatementBinder(tables, cluster(), now, user.currentName(), Optional.of(() -> filtersHiddenRows.set(true)));
+    return new StatementBinder(
+        tables, cluster(), now, user.currentName(), Optional.of(() -> filtersHiddenRows.set(true)));
   }
 
   /**
@@ -288,8 +292,8 @@ public record PlanningSnapshot(
             hiddenBounds,
             claimed,
             stored,
- materialized,
- filtersHiddenRows,
+            materialized,
+            filtersHiddenRows,
             topology.cluster(JOBS_SHARING_A_WORKER, group));
   }
 
@@ -308,8 +312,8 @@ public record PlanningSnapshot(
         hiddenBounds,
         claimed,
         stored,
- materialized,
- filtersHiddenRows,
+        materialized,
+        filtersHiddenRows,
         cluster);
   }
 

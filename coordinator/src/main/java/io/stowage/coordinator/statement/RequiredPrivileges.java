@@ -1,8 +1,8 @@
 package io.stowage.coordinator.statement;
 
-import io.stowage.model.access.Privilege;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -66,7 +66,8 @@ public final class RequiredPrivileges {
 
   private static Stream<RequiredPrivilege> toRead(SqlStatement statement) {
     return statement.reads().stream()
-        .filter(table -> table.equals(Privilege.AUDIT) || SystemTableScanInliner.find(table).isEmpty())
+        .filter(
+            table -> table.equals(Privilege.AUDIT) || SystemTableScanInliner.find(table).isEmpty())
         .map(table -> new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT));
   }
 

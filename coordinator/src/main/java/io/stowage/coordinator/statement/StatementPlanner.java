@@ -273,7 +273,9 @@ public final class StatementPlanner {
             PlanningClock.untimed(
                 () ->
                     SnapshotCatalog.read(
-                        catalog, snapshot.user(), frozen -> withSystemRows(statement, bound, frozen))));
+                        catalog,
+                        snapshot.user(),
+                        frozen -> withSystemRows(statement, bound, frozen))));
     return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
   }
 
@@ -288,7 +290,9 @@ public final class StatementPlanner {
 
   private LogicalQuery withSystemRows(SqlStatement statement, LogicalQuery query, Catalog frozen) {
     var sources = new SystemTableSources(frozen, workload, snapshot.cluster(), activity);
-    LogicalQuery inlined = SystemTableScanInliner.inline(query, sources, snapshot.user(), snapshot.auditPartsFor(statement), reader);
+    LogicalQuery inlined =
+        SystemTableScanInliner.inline(
+            query, sources, snapshot.user(), snapshot.auditPartsFor(statement), reader);
     // A caller that brings its own snapshot reads the other tables as of that moment too.
     hasListed |= !frozen.equals(catalog) && SnapshotCatalog.hasListed(frozen);
     return inlined;

@@ -1,30 +1,30 @@
 package io.stowage.coordinator.systemtables;
 
+import com.google.common.collect.Maps;
+import io.stowage.catalog.auditrecord.AuditPage;
+import io.stowage.catalog.auditrecord.AuditRecord;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.systemtables.AuditSystemTables.AuditRow;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
-import io.stowage.model.plan.Values;
-import io.stowage.model.error.StowageException;
-import java.util.ArrayList;
-import io.stowage.catalog.auditrecord.AuditPage;
-import io.stowage.model.plan.Scan;
-import java.util.List;
-import io.stowage.model.plan.LogicalPlan;
-import io.stowage.catalog.auditrecord.AuditRecord;
-import java.util.stream.IntStream;
-import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Filter;
-import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
-import com.google.common.collect.Maps;
+import io.stowage.model.plan.Values;
 import io.stowage.model.type.DataType;
-import java.util.function.IntSupplier;
-import io.stowage.catalog.client.Catalog;
-import io.stowage.model.error.SqlState;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.IntSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import io.stowage.coordinator.systemtables.AuditSystemTables.AuditRow;
 
 /**
  * Plans one scan of {@code system.audit}, as the rows that the catalog holds and a scan of the
@@ -65,7 +65,8 @@ final class AuditScan {
     Map<Column, Column> ofStored = renumbered(scan.columns(), columnIds);
     return LogicalPlan.of(
         new UnionAll(
-            scan.columns(), List.of(List.copyOf(ofRecent.values()), List.copyOf(ofStored.values()))),
+            scan.columns(),
+            List.of(List.copyOf(ofRecent.values()), List.copyOf(ofStored.values()))),
         renamed(recent, ofRecent),
         LogicalPlan.of(storedScan(ofStored, columnIds)));
   }

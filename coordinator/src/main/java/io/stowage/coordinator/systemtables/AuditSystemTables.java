@@ -1,18 +1,19 @@
 package io.stowage.coordinator.systemtables;
 
-import java.util.Optional;
-import java.time.Duration;
-import io.stowage.model.access.Privilege;
-import java.util.List;
-import java.util.Locale;
-import io.stowage.catalog.auditrecord.AuditStatus;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.auditrecord.AuditRecord;
-import java.util.stream.Stream;
 import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.nullableBigint;
 import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
+
+import io.stowage.catalog.auditrecord.AuditRecord;
+import io.stowage.catalog.auditrecord.AuditStatus;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.Privilege;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /** {@code system.audit}, with only the rows that the catalog holds, and {@code audit_status}. */
 final class AuditSystemTables {

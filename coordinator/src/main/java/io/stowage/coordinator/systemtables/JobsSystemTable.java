@@ -1,6 +1,5 @@
 package io.stowage.coordinator.systemtables;
 
-import io.stowage.catalog.job.JobSubmission;
 import static io.stowage.coordinator.systemtables.SystemTable.bigint;
 import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
 import static io.stowage.coordinator.systemtables.SystemTable.text;
@@ -11,6 +10,7 @@ import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.request.JobSubmissionCodec;
@@ -131,7 +131,10 @@ final class JobsSystemTable {
                         .computeIfAbsent(job.owner(), owner -> activities(sources, owner))
                         .map(answer -> withActivity(job, answer, sources.catalog()))
                         .orElseGet(() -> new JobRow(job, Optional.empty())))
-        .map(row -> new JobRow(row.job(), row.activity(), pushdown.visibility().seesFiguresOf(row.job())));
+        .map(
+            row ->
+                new JobRow(
+                    row.job(), row.activity(), pushdown.visibility().seesFiguresOf(row.job())));
   }
 
   private static Optional<Map<Long, JobActivity>> activities(
@@ -251,10 +254,11 @@ final class JobsSystemTable {
 
   private static SystemTable.Attribute<JobRow> counter(
       String name, ToLongFunction<TaskCounters> counter) {
-    return ofWork(growing(
-        name,
-        atEnd -> counter.applyAsLong(atEnd.counters()),
-        soFar -> counter.applyAsLong(soFar.counters())));
+    return ofWork(
+        growing(
+            name,
+            atEnd -> counter.applyAsLong(atEnd.counters()),
+            soFar -> counter.applyAsLong(soFar.counters())));
   }
 
   /**
@@ -272,12 +276,22 @@ final class JobsSystemTable {
           return figure
               .value()
               .apply(
-                  isEarly ? new JobRow(row.job(), row.activity().map(JobsSystemTable::withoutWork)) : row);
+                  isEarly
+                      ? new JobRow(row.job(), row.activity().map(JobsSystemTable::withoutWork))
+                      : row);
         });
   }
 
   private static JobActivity withoutWork(JobActivity it) {
     return new JobActivity(
-        it.job(), it.waitingFor(), 0, it.queuedMs(), it.planningMs(), it.runningMs(), TaskCounters.ZERO, 0, it.retries());
+        it.job(),
+        it.waitingFor(),
+        0,
+        it.queuedMs(),
+        it.planningMs(),
+        it.runningMs(),
+        TaskCounters.ZERO,
+        0,
+        it.retries());
   }
 }

@@ -1,21 +1,19 @@
 package io.stowage.coordinator.systemtables;
 
-import io.stowage.model.table.Field;
-import io.stowage.model.access.Privilege;
 import com.google.common.base.Suppliers;
-import java.util.function.Supplier;
-import io.stowage.model.expr.Column;
-import java.util.concurrent.atomic.AtomicInteger;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery.ReadVisibility;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +21,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

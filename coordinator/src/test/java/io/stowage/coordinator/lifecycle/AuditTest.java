@@ -1,30 +1,30 @@
 package io.stowage.coordinator.lifecycle;
 
-import io.stowage.coordinator.session.ResultPermit;
-import io.stowage.coordinator.maintenance.AuditJobGenerator;
-import org.junit.jupiter.api.Test;
-import java.util.List;
-import io.stowage.catalog.request.CatalogCommand;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.stowage.coordinator.reply.StatementReply;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.util.stream.IntStream;
-import com.google.common.base.Splitter;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.time.Duration;
-import io.stowage.coordinator.maintenance.MaintenanceJob;
-import java.util.stream.Collectors;
-import io.stowage.catalog.request.CatalogQuery;
-import org.junit.jupiter.api.io.TempDir;
-import org.jspecify.annotations.Nullable;
-import io.stowage.model.access.BuiltInUsers;
-import io.stowage.catalog.request.ReplicaCatalogCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.coordinator.maintenance.AuditJobGenerator;
+import io.stowage.coordinator.maintenance.MaintenanceJob;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.session.ResultPermit;
+import io.stowage.model.access.BuiltInUsers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No row leaves without a record. Ann owns {@code t}, which Eve may read as one of finance. */
 class AuditTest extends InMemoryClusterTestBase {
@@ -96,7 +96,8 @@ class AuditTest extends InMemoryClusterTestBase {
   void recordsOldVersionsFilesAndBackups(@TempDir Path folder) {
     String version = client.run("SELECT max(version) FROM system.table_history");
     String url = folder.toUri() + "out.csv";
-    admin.run("CREATE LOCATION here '%s'; GRANT ALL ON LOCATION here TO eve".formatted(folder.toUri()));
+    admin.run(
+        "CREATE LOCATION here '%s'; GRANT ALL ON LOCATION here TO eve".formatted(folder.toUri()));
     client.run("DELETE FROM t WHERE v = 1");
     eve.run("COPY (SELECT * FROM t FOR VERSION AS OF %s) TO '%s'".formatted(version, url));
     eve.run("SELECT count(*) FROM system.users, read_csv('%s')".formatted(url));
@@ -113,7 +114,9 @@ class AuditTest extends InMemoryClusterTestBase {
     assertThat(eve.error("GRANT SELECT ON t TO PUBLIC")).startsWith(DENIED);
     admin.run("REVOKE finance FROM eve; ALTER USER eve SUPERUSER PASSWORD 'secret'");
 
-    assertThat(admin.run("SELECT user_name, object_name, detail FROM system.audit WHERE action = 'rights' ORDER BY id"))
+    assertThat(
+            admin.run(
+                "SELECT user_name, object_name, detail FROM system.audit WHERE action = 'rights' ORDER BY id"))
         .endsWith(
             """
             admin|finance|grant membership to eve
@@ -121,7 +124,10 @@ class AuditTest extends InMemoryClusterTestBase {
             ann|t|grant insert, delete to eve, bob
             admin|finance|revoke membership from eve
             admin|eve|alter role superuser password""");
-    assertThat(admin.run("SELECT id FROM system.audit WHERE sql_text LIKE '%secret''%' AND action = 'rights'")).isEmpty();
+    assertThat(
+            admin.run(
+                "SELECT id FROM system.audit WHERE sql_text LIKE '%secret''%' AND action = 'rights'"))
+        .isEmpty();
   }
 
   @ParameterizedTest
@@ -139,7 +145,7 @@ class AuditTest extends InMemoryClusterTestBase {
     for (String read :
         List.of(
             "TABLE system.audit",
-                        "SELECT peek()",
+            "SELECT peek()",
             "SELECT count(*) FROM pg_class, system.audit",
             "CREATE TABLE copy AS TABLE system.audit",
             "GRANT SELECT ON system.audit TO eve",
@@ -201,7 +207,8 @@ class AuditTest extends InMemoryClusterTestBase {
       reader.interceptor =
           (request, send) -> {
             if (request instanceof CatalogCommand<?>
-                || (request instanceof CatalogQuery.ListAudit && callsLeft.decrementAndGet() == 0)) {
+                || (request instanceof CatalogQuery.ListAudit
+                    && callsLeft.decrementAndGet() == 0)) {
               archive();
             }
             return send.get();
@@ -223,7 +230,8 @@ class AuditTest extends InMemoryClusterTestBase {
     String append = new AuditJobGenerator(cluster.first()).plan().getLast().sql();
     archive();
 
-    assertThatThrownBy(() -> cluster.first().runAsSystem(append)).hasMessageContaining("not the next");
+    assertThatThrownBy(() -> cluster.first().runAsSystem(append))
+        .hasMessageContaining("not the next");
     assertThat(admin.run(GAPLESS)).isEqualTo("t|t|1");
   }
 
@@ -246,7 +254,9 @@ class AuditTest extends InMemoryClusterTestBase {
   private void fill() {
     String views = IntStream.range(0, 49).mapToObj(i -> "v" + i).collect(Collectors.joining(", "));
     if (client.run("SELECT name FROM system.views WHERE name = 'v0'").isEmpty()) {
-      Splitter.on(", ").split(views).forEach(view -> client.run("CREATE VIEW %s AS SELECT 1 AS %<s".formatted(view)));
+      Splitter.on(", ")
+          .split(views)
+          .forEach(view -> client.run("CREATE VIEW %s AS SELECT 1 AS %<s".formatted(view)));
     }
     for (int i = 0; i < 22; i++) {
       client.run("REVOKE /*%s*/ ALL ON %s FROM bob".formatted(" ".repeat(4000), views));

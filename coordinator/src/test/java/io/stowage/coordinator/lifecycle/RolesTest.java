@@ -64,6 +64,17 @@ class RolesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aSystemTableInAQueryDoesNotKeepItsResultOpen() {
+    eve.run("SELECT count(*) FROM t, system.users");
+    ResultPermit open = eve.session().permitForLatestResult();
+    assertThat(eve.session().latestJobId()).isEmpty();
+
+    admin.run("REVOKE finance FROM eve");
+
+    assertThatThrownBy(open::require).hasMessageContaining("lost a role");
+  }
+
+  @Test
   void aSessionCannotKeepARoleThatWasRevoked() {
     eve.run("SET ROLE staff; BEGIN; CREATE TABLE own AS TABLE t");
     admin.run("REVOKE finance FROM eve");

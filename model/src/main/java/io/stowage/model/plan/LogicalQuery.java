@@ -13,8 +13,8 @@ import java.util.stream.Stream;
  *     reads them. Each reads only lower ids.
  * @param root a {@link ResultSink} or a {@link LogicalWrite}
  * @param sealed the ids of shared subplans whose readers must learn nothing of the rows that they
- *     leave out. No rewrite may inline one, or move a condition into it that could
- *     fail. The optimizer does neither to any shared subplan.
+ *     leave out. No rewrite may inline one, or move a condition into it that could fail. The
+ *     optimizer does neither to any shared subplan.
  */
 public record LogicalQuery(
     SortedMap<Integer, LogicalPlan> shared, LogicalPlan root, Set<Integer> sealed) {

@@ -66,7 +66,10 @@ public final class ObjectNames {
 
   /** The schema, as an object, that must have been created for a table or view of this name. */
   public static Optional<String> requiredSchema(String name) {
-    return isSchema(name) || isTemporary(name) || name.equals(Privilege.AUDIT) || schemaOf(name).equals(PUBLIC_SCHEMA)
+    return isSchema(name)
+            || isTemporary(name)
+            || name.equals(Privilege.AUDIT)
+            || schemaOf(name).equals(PUBLIC_SCHEMA)
         ? Optional.empty()
         : Optional.of(ofSchema(schemaOf(name)));
   }

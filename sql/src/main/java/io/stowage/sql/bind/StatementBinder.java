@@ -57,7 +57,12 @@ import java.util.stream.IntStream;
  * @param user what CURRENT_USER gives
  * @param onFilteredView as in {@link PlanNormalizer#normalize(LogicalQuery, Optional)}
  */
-public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user, Optional<Runnable> onFilteredView) {
+public record StatementBinder(
+    TableLookup tables,
+    ClusterShape cluster,
+    Instant now,
+    String user,
+    Optional<Runnable> onFilteredView) {
   private static final String WARM_UP =
       """
       WITH t AS (SELECT i % 7 AS k, avg(i * 1.5) AS v FROM generate_series(1, 9) g(i) GROUP BY 1)

@@ -1,24 +1,25 @@
 package io.stowage.sql.rewrite;
 
-import io.stowage.model.expr.Expr;
-import java.util.Set;
-import java.util.HashMap;
-import io.stowage.model.plan.Project;
-import io.stowage.model.expr.FunctionCall;
-import java.util.EnumSet;
-import java.util.List;
-import io.stowage.model.expr.Column;
-import java.util.Optional;
-import io.stowage.model.plan.MaterializedScan;
-import io.stowage.model.plan.LogicalQuery;
-import io.stowage.model.plan.UnionAll;
-import io.stowage.model.plan.LogicalPlan;
-import java.util.Map;
-import io.stowage.model.expr.ScalarFunction;
-import java.util.Objects;
-import io.stowage.sql.rewrite.scalar.ImpliedPredicates;
 import io.stowage.columns.function.RuntimeErrorRisk;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.sql.rewrite.scalar.ImpliedPredicates;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+
 /**
  * Decides which of a reader's conditions may be evaluated for the rows that a view hides from her.
  *

@@ -1,6 +1,5 @@
 package io.stowage.sql.rewrite;
 
-import java.util.Optional;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
@@ -28,6 +27,7 @@ import io.stowage.sql.rewrite.order.MergeAndReorderWindows;
 import io.stowage.sql.rewrite.order.MergeLimits;
 import io.stowage.sql.rewrite.order.PushRankLimitIntoWindow;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**

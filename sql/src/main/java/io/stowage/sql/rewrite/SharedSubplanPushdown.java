@@ -1,6 +1,5 @@
 package io.stowage.sql.rewrite;
 
-import java.util.Optional;
 import static io.stowage.model.expr.ScalarFunction.OR;
 
 import io.stowage.model.expr.Column;
@@ -27,6 +26,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;

@@ -263,7 +263,8 @@ final class AccessCommandParser {
           "this REVOKE",
           "everybody may use the database and public; REVOKE CREATE, on one of them alone");
     }
-    if (!possible.containsAll(named) || (tables.size() > 1 && tables.stream().anyMatch(Privilege::isGrantedSystemTable))) {
+    if (!possible.containsAll(named)
+        || (tables.size() > 1 && tables.stream().anyMatch(Privilege::isGrantedSystemTable))) {
       throw first.error(
           SqlState.INVALID_GRANT_OPERATION,
           "tables have SELECT, INSERT, UPDATE, DELETE and TRUNCATE; schemas have USAGE and CREATE; system.jobs, named alone, has SELECT and CANCEL, and system.audit SELECT");

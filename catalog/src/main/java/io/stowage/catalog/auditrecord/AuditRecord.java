@@ -43,7 +43,7 @@ public record AuditRecord(
   }
 
   public long lastId() {
-    return firstId + accesses.size() - 1;
+    return firstId - 1 + accesses.size();
   }
 
   public AuditRecord with(long otherFirstId, String otherText, List<Access> others) {
@@ -53,7 +53,7 @@ public record AuditRecord(
   /** The size of its rows, each of which repeats the statement. */
   public long bytes() {
     long shared =
-        ROW_BYTES
+        (long) ROW_BYTES
             + user.name().length()
             + user.currentName().length()
             + text.length()

@@ -213,7 +213,7 @@ public final class ExternalTableResolver {
 
   /** The URLs of the opened files as they were written, and the locations of Iceberg tables. */
   public List<String> sources() {
-    return sources(parts -> parts.getFirst());
+    return sources(List::getFirst);
   }
 
   /** Likewise, with the whole names of Iceberg tables. */

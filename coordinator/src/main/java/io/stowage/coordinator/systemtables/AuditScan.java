@@ -1,5 +1,6 @@
 package io.stowage.coordinator.systemtables;
 
+import com.google.common.base.Functions;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.auditrecord.AuditPage;
 import io.stowage.catalog.auditrecord.AuditRecord;
@@ -98,7 +99,8 @@ final class AuditScan {
       columns.add(new Column(columnIds.getAsInt(), "id", DataType.BIGINT));
       fields.add(0);
     }
-    List<Expr> conditions = new ArrayList<>(scan.filter().substitute(renumbered::get).conjuncts());
+    List<Expr> conditions =
+        new ArrayList<>(scan.filter().substitute(Functions.forMap(renumbered)).conjuncts());
     conditions.add(
         FunctionCall.predicate(
             ScalarFunction.LESS, columns.get(fields.indexOf(0)), Literal.bigint(oldestRead)));
@@ -109,7 +111,8 @@ final class AuditScan {
   private static LogicalPlan renamed(LogicalPlan rows, Map<Column, Column> renumbered) {
     return rows.operator() instanceof Filter(Expr condition)
         ? LogicalPlan.of(
-            new Filter(condition.substitute(renumbered::get)), renamed(rows.input(), renumbered))
+            new Filter(condition.substitute(Functions.forMap(renumbered))),
+            renamed(rows.input(), renumbered))
         : LogicalPlan.of(
             new Values(List.copyOf(renumbered.values()), ((Values) rows.operator()).rows()));
   }

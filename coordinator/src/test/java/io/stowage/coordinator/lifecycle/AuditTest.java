@@ -69,7 +69,8 @@ class AuditTest extends InMemoryClusterTestBase {
     eve.run(statements);
 
     assertThat(accessesOf("eve").lines().distinct())
-        .containsExactly(expected == null ? new String[0] : expected.split(","));
+        .containsExactlyElementsOf(
+            expected == null ? List.of() : Splitter.on(',').splitToList(expected));
   }
 
   @Test

@@ -97,10 +97,15 @@ public final class BenchmarkCommand {
               description =
                   "Gives the tables values that pack badly: random 63-bit ids, long distinct text, times to the microsecond, DOUBLEs and many NULLs.")
           boolean wideValues,
+      @Option(
+              names = "--everyday",
+              description =
+                  "Runs a second set of jobs: merges by FULL JOIN, shares of totals, joins that multiply, pivots and other wordings that are easily planned badly.")
+          boolean everyday,
       @Mixin BenchmarkOptions options)
       throws SQLException, IOException, InterruptedException {
     return options.measure(
-        "night", new FreightWorkload(options.scale, options.seed, wideValues), jobs);
+        "night", new FreightWorkload(options.scale, options.seed, wideValues, everyday), jobs);
   }
 
   @Command(

@@ -24,6 +24,13 @@ record FreightJobTemplate(SqlFileSection section, String reuse) {
         .toList();
   }
 
+  /** A second set, of everyday wordings that a plan can make far dearer than they need be. */
+  static List<FreightJobTemplate> everyday() {
+    return SqlFileSection.readAll("jobs-everyday.sql").stream()
+        .map(section -> new FreightJobTemplate(section, section.settings().getOrDefault("reuses", "some")))
+        .toList();
+  }
+
   String name() {
     return section.name();
   }

@@ -19,8 +19,9 @@ import java.util.regex.Pattern;
  * @param scale 1 makes about 20 million rows
  * @param dataSeed decides the tables' rows
  * @param wideValues whether the tables have {@linkplain FreightValues values that pack badly}
+ * @param everyday whether the jobs are of the {@linkplain FreightJobTemplate#everyday second set}
  */
-public record FreightWorkload(double scale, long dataSeed, boolean wideValues) implements Workload {
+public record FreightWorkload(double scale, long dataSeed, boolean wideValues, boolean everyday) implements Workload {
   /**
    * Adding this to a template's quantile in each round spreads its job sizes evenly, so that all
    * nights are about equally heavy.
@@ -33,6 +34,14 @@ public record FreightWorkload(double scale, long dataSeed, boolean wideValues) i
     this(scale, dataSeed, false);
   }
 
+  public FreightWorkload(double scale, long dataSeed, boolean wideValues) {
+    this(scale, dataSeed, wideValues, false);
+  }
+
+  private List<FreightJobTemplate> templates() {
+    return everyday ? FreightJobTemplate.everyday() : FreightJobTemplate.all();
+  }
+
   @Override
   public List<WorkloadTable> tables() {
     return new FreightTables(scale, dataSeed, wideValues).all();
@@ -41,7 +50,7 @@ public record FreightWorkload(double scale, long dataSeed, boolean wideValues) i
   @Override
   public List<WorkloadJob> jobs(String prefix, int count, long seed) {
     Random random = new Random(seed);
-    List<FreightJobTemplate> templates = FreightJobTemplate.all();
+    List<FreightJobTemplate> templates = templates();
     double[] firstRarity = random.doubles(templates.size()).toArray();
     List<WorkloadJob> jobs = new ArrayList<>();
     for (int round = 0; jobs.size() < count; round++) {
@@ -76,7 +85,7 @@ public record FreightWorkload(double scale, long dataSeed, boolean wideValues) i
     Random random = new Random(dataSeed);
     LocalDate to = FreightTables.FIRST_DAY.plusDays(FreightTables.DAYS - age);
     LocalDate from = window == 0 ? FreightTables.FIRST_DAY : to.minusDays(window);
-    return shuffleInDependencyOrder(FreightJobTemplate.all(), random).stream()
+    return shuffleInDependencyOrder(templates(), random).stream()
         .map(template -> template.instantiate(prefix, from, to, random))
         .toList();
   }

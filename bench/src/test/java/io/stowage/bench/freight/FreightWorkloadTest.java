@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.google.common.collect.Iterables;
 import com.google.common.hash.Hashing;
 import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.bench.reference.InMemoryRowComparison;
@@ -146,7 +147,11 @@ final class FreightWorkloadTest {
             "CREATE TABLE %s AS FROM (%s) AS t ORDER BY hash(t)"
                 .formatted(table.name(), ((WorkloadTable.Computed) table).query()));
       }
-      for (WorkloadJob job : FREIGHT.jobs("j", 40, 2)) {
+      var everyday = new FreightWorkload(FREIGHT.scale(), FREIGHT.dataSeed(), false, true);
+      for (WorkloadJob job :
+          Iterables.concat(
+              FREIGHT.jobs("j", 40, 2),
+              everyday.jobs("e", FreightJobTemplate.everyday().size(), 2))) {
         database.execute("CREATE TABLE " + job.name() + " AS " + job.query());
         shuffled.execute("CREATE TABLE " + job.name() + " AS " + job.query());
         var expected = database.query("FROM " + job.name());

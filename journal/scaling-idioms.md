@@ -8,7 +8,10 @@ Eight ordinary ways to write a job cost 14 to over 200 times as much as the same
 - **A pivot groups only by the constants that it asks for.** Grouping by the column itself would make a group for each row if the column were nearly unique.
 - **A prefix is an interval**, from itself up to itself followed by U+10FFFF. That character is replaced on both sides first, or the upper bound would be wrong for texts that contain it.
 - **A search that has run out of time** takes the alternative with the least lower bound, which leaves out sorts. So a job of 120 lookups sorted at each. It now prefers alternatives that ask for no order that an input lacks.
+- **`UPDATE ... FROM` keeps one source row for each key** before it joins. That is a loss for a large source with unique keys and a small target, and the binder knows no sizes.
+  So the optimizer does it, and only if the tables' statistics show keys that repeat on both sides. A fold could not do it, since the values that are set must all come from one row.
+  A transformation could, but the guard would often have refused its further window.
+- **A pivot with FILTER** was meant to be served from the start, and was not: the binder had put the condition into a column before the rule saw it. Its test mixed both forms, and the CASEs alone were enough to pass.
 
 ## Not built
-`UPDATE ... FROM` could keep one source row for each key before it joins. That is a loss for a large source with unique keys and a small target, and the binder knows no sizes.
 Plain aggregates beside many distinct counts still widen every copy of a row.

@@ -25,6 +25,7 @@ import java.util.SequencedMap;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -111,9 +112,13 @@ record DraftJobPlan(
 
   /** The same job, with each subplan that is a key of the map replaced by its value. */
   DraftJobPlan replacing(Map<LogicalPlan, LogicalPlan> replacements) {
-    SequencedMap<Integer, LogicalPlan> replaced = new LinkedHashMap<>(materialized);
-    replaced.replaceAll((_, plan) -> replace(plan, replacements));
-    return new DraftJobPlan(replaced, replace(root, replacements), finished, preferredLayouts);
+    return withEachPlan(plan -> replace(plan, replacements));
+  }
+
+  DraftJobPlan withEachPlan(UnaryOperator<LogicalPlan> change) {
+    SequencedMap<Integer, LogicalPlan> changed = new LinkedHashMap<>(materialized);
+    changed.replaceAll((_, plan) -> change.apply(plan));
+    return new DraftJobPlan(changed, change.apply(root), finished, preferredLayouts);
   }
 
   private static LogicalPlan replace(LogicalPlan plan, Map<LogicalPlan, LogicalPlan> replacements) {

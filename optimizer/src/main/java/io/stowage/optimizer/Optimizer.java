@@ -10,6 +10,8 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.optimizer.check.StoredJoinEquivalenceVerifier;
+import io.stowage.optimizer.fold.OneMatchOfEachKey;
+import io.stowage.optimizer.memo.PlannerTableView;
 import io.stowage.optimizer.search.KeptSearchChoices;
 import io.stowage.optimizer.search.SearchBudget;
 import io.stowage.optimizer.transform.TransformationMode;
@@ -18,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * The entry point of the optimizer: turns a logical query into a checked physical plan, against one
@@ -95,7 +98,7 @@ public final class Optimizer {
    */
   private CheckedPlan cheapestPlan(LogicalQuery query) {
     SearchBudget budget = budget();
-    DraftJobPlan draft = DraftJobPlan.of(query);
+    DraftJobPlan draft = draftOf(query);
     OptimizerSettings ordering = settingsForJoinOrder();
     OptimizerSearchPass first = planning(draft, ordering, RuntimeFeedback.NONE, budget);
     DraftJobPlan chosen;
@@ -125,6 +128,19 @@ public final class Optimizer {
         budget);
   }
 
+  private DraftJobPlan draftOf(LogicalQuery query) {
+    DraftJobPlan draft = DraftJobPlan.of(query);
+    if (draft.nodes().noneMatch(OneMatchOfEachKey::picksAnyRow)) {
+      return draft;
+    }
+    var oneMatch =
+        new OneMatchOfEachKey(
+            new PlannerTableView(tables, false, false, false),
+            draft.materialized(),
+            new AtomicInteger(draft.firstFreeColumnId())::getAndIncrement);
+    return draft.withEachPlan(oneMatch::apply);
+  }
+
   /** A plan without transformations must have the join order of the naive plan. */
   private boolean mayMissPlainOrder(OptimizerSearchPass pass, DraftJobPlan draft) {
     return settings.transformations() == TransformationMode.ON
@@ -138,7 +154,7 @@ public final class Optimizer {
       return withoutTransformations().logicalPlanOf(query);
     }
     OptimizerSearchPass first =
-        planning(DraftJobPlan.of(query), settingsForJoinOrder(), RuntimeFeedback.NONE, budget());
+        planning(draftOf(query), settingsForJoinOrder(), RuntimeFeedback.NONE, budget());
     DraftJobPlan chosen = first.chooseSharedLayouts(true);
     return first.withRereadSubplansShared(chosen.replacing(first.storedJoinsIn(chosen))).asQuery();
   }

@@ -66,6 +66,24 @@ class RowChangeStatementsTest {
   }
 
   @Test
+  void anUpdateFromRepeatedKeysTakesAllValuesFromOneMatchAndMakesNoOtherPairs() {
+    run(
+        "CREATE OR REPLACE TABLE t AS SELECT i AS id, nullif(i % 5, 0) AS region, 0 AS a, 0 AS b FROM generate_series(1, 5000) g(i)");
+    run(
+        "CREATE OR REPLACE TABLE s AS SELECT nullif(i % 3, 0) AS region, i AS a, -i AS b FROM generate_series(1, 3000) g(i)");
+
+    assertThat(run("UPDATE t SET a = s.a, b = s.b FROM s WHERE s.region = t.region"))
+        .containsExactly("UPDATE 2000");
+    assertThat(run("SELECT count(*) FROM t WHERE a % 3 = region AND b = -a"))
+        .containsExactly("2000");
+    assertThat(run("EXPLAIN ANALYZE UPDATE t SET a = s.a FROM s WHERE s.region = t.region"))
+        .filteredOn(line -> line.contains("Join ["))
+        .singleElement()
+        .asString()
+        .contains(" 2,000 rows");
+  }
+
+  @Test
   void aStatementThatFailsChangesNothing() {
     run("CREATE OR REPLACE TABLE t (id INTEGER NOT NULL, n INTEGER) PARTITIONED BY HASH (id)");
     run("INSERT INTO t VALUES (1, 1), (2, 0)");

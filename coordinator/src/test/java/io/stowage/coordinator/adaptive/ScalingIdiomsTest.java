@@ -160,6 +160,56 @@ class ScalingIdiomsTest {
   }
 
   @Test
+  void soDoesOneWhoseCellsAllHaveAFilter() throws InterruptedException {
+    for (String cell :
+        List.of("sum(kg)", "count(*)", "avg(id)", "max(zip)", "bool_or(kg > 90)")) {
+      assertThat(filteredPivot(cell).planned().nodes())
+          .as(cell)
+          .anyMatch(
+              node -> node.columns().stream().anyMatch(column -> column.name().equals("pivot")));
+    }
+    for (String cell :
+        List.of(
+            "string_agg(zip, ',' ORDER BY id)",
+            "array_agg(kg ORDER BY id)",
+            "sum(100 / (day - 99))",
+            "count(DISTINCT zip)",
+            "stddev(id)")) {
+      filteredPivot(cell);
+    }
+  }
+
+  private FinishedJob filteredPivot(String cell) throws InterruptedException {
+    String query = "SELECT depot, %s FROM parcels GROUP BY depot";
+    return same(
+        query.formatted(listed(30, k -> "%s FILTER (WHERE day = %d)".formatted(cell, k))),
+        query.formatted(
+            listed(30, k -> "%s FILTER (WHERE day BETWEEN %d AND %<d.5)".formatted(cell, k))));
+  }
+
+  @Test
+  void anyOneMatchOfEachRowIsFoundWithoutMakingEveryPair() throws InterruptedException {
+    String pairs = "FROM parcels a JOIN parcels b ON a.depot = b.depot";
+    FinishedJob job =
+        same(
+            "SELECT id, depot FROM (SELECT DISTINCT ON (a.id) a.id, b.depot, b.zip %s) p"
+                .formatted(pairs),
+            "SELECT id, depot FROM parcels WHERE depot IS NOT NULL");
+    assertThat(job.executed().measured().values()).allMatch(size -> size.rows() <= 6000);
+
+    // Here it matters which rows of the other input are kept.
+    same(
+        "SELECT DISTINCT ON (a.id) a.id %s AND b.id > a.id + 2000".formatted(pairs),
+        "SELECT DISTINCT a.id %s AND b.id > a.id + 2000".formatted(pairs));
+    same(
+        "SELECT DISTINCT ON (a.day, b.id %% 2) a.day, b.id %% 2 %s".formatted(pairs),
+        "SELECT DISTINCT a.day, b.id %% 2 %s".formatted(pairs));
+    same(
+        "SELECT DISTINCT ON (a.id) a.id, b.id %s ORDER BY a.id, b.id DESC".formatted(pairs),
+        "SELECT a.id, max(b.id) %s GROUP BY 1".formatted(pairs));
+  }
+
+  @Test
   void aWidePivotDoesNotOverflowOnRowsThatNoCellAsksFor() throws InterruptedException {
     fixture.run(
         "CREATE TABLE spans AS SELECT 99 * sign(i)::int AS k, INTERVAL '170000000 years' AS v FROM generate_series(0, 2) g(i)");

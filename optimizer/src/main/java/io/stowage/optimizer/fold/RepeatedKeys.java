@@ -76,6 +76,10 @@ record RepeatedKeys(PlannerTableView tables, Map<Integer, LogicalPlan> shared) {
                       Lists.transform(project.assignments(), Project.Assignment::value)),
                   plan.input(),
                   depth - 1);
+          case Window window
+              when window.rankLimit().filter(Window.RankLimit::isOneRow).isPresent()
+                  && columns.containsAll(window.keys()) ->
+              true;
           case Filter _, Window _, Limit _ -> areUnique(columns, plan.input(), depth - 1);
           case Aggregate aggregate ->
               columns.containsAll(aggregate.keys())

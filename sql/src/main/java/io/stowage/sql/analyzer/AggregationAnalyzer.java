@@ -232,7 +232,7 @@ final class AggregationAnalyzer {
                     .stream())
             .map(a -> a.map(value -> guarded(value, passes)))
             .toList();
-    AggregateFunctionResolver.Accumulator into = grouping().accumulator(distinct, passes);
+    AggregateFunctionResolver.Accumulator into = grouping().accumulator(distinct, passes, filter);
     return distinct
         ? AggregateFunctionResolver.applyToDistinct(name, guarded, into)
         : AggregateFunctionResolver.apply(name, guarded, into);

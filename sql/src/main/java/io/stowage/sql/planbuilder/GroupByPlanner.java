@@ -96,6 +96,12 @@ public final class GroupByPlanner {
   }
 
   public Accumulator accumulator(boolean isDistinct, Optional<Expr> filter) {
+    return accumulator(isDistinct, filter, filter);
+  }
+
+  /** For a filter that may be a column, which holds the value of {@code condition}. */
+  public Accumulator accumulator(
+      boolean isDistinct, Optional<Expr> filter, Optional<Expr> condition) {
     return (function, argument, type) -> {
       Column output = input.ids().fresh(function.name().toLowerCase(Locale.ROOT), type);
       if (isDistinct && !function.ignoresDuplicates()) {
@@ -112,7 +118,7 @@ public final class GroupByPlanner {
             new AggregateCall(
                 output, function, counted.map(input::column), filter.map(input::column)));
         if (sets.size() == 1) {
-          pivot.consider(plain.getLast(), argument, filter);
+          pivot.consider(plain.getLast(), argument, condition);
         }
       }
       return output;

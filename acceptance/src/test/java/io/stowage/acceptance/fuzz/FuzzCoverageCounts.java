@@ -8,6 +8,7 @@ import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Fold;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
@@ -40,6 +41,7 @@ final class FuzzCoverageCounts {
   static final String COMPUTED_COPIES = "jobs whose copies were computed";
   static final String DEPENDENT_KEYS = "plans with dependent keys";
   static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
+  static final String KEYS_SENT_FIRST = "runs that filtered an input by its partner's keys";
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";
   static final String FULL_JOINS_ROUTED = "plans with a full join routed by either side";
   static final String FULL_JOINS_SORTED = "plans with a full join sorted by either side";
@@ -97,6 +99,15 @@ final class FuzzCoverageCounts {
         DEPENDENT_KEYS,
         outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::hasDependentKeys));
     add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
+    add(
+        KEYS_SENT_FIRST,
+        outcome
+            .run()
+            .plan()
+            .nodes()
+            .filter(node -> node.operator() instanceof Exchange)
+            .flatMap(node -> node.columns().stream())
+            .anyMatch(column -> column.name().equals("partner_key")));
     add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::picksRows));
     add(
         FULL_JOINS_ROUTED,

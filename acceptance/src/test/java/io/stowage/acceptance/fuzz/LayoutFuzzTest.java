@@ -34,6 +34,7 @@ class LayoutFuzzTest {
                 FuzzCoverageCounts.FULL_JOINS_ROUTED,
                 FuzzCoverageCounts.FULL_JOINS_SORTED,
                 FuzzCoverageCounts.GAVE_WAY,
+                FuzzCoverageCounts.KEYS_SENT_FIRST,
                 FuzzCoverageCounts.NARROWED_SCANS));
     for (PlanAdaptationKind adaptation : PlanAdaptationKind.values()) {
       events.add(FuzzCoverageCounts.nameOf(adaptation, false));

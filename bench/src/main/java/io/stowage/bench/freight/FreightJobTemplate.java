@@ -27,7 +27,9 @@ record FreightJobTemplate(SqlFileSection section, String reuse) {
   /** A second set, of everyday wordings that a plan can make far dearer than they need be. */
   static List<FreightJobTemplate> everyday() {
     return SqlFileSection.readAll("jobs-everyday.sql").stream()
-        .map(section -> new FreightJobTemplate(section, section.settings().getOrDefault("reuses", "some")))
+        .map(
+            section ->
+                new FreightJobTemplate(section, section.settings().getOrDefault("reuses", "some")))
         .toList();
   }
 

@@ -21,7 +21,8 @@ import java.util.regex.Pattern;
  * @param wideValues whether the tables have {@linkplain FreightValues values that pack badly}
  * @param everyday whether the jobs are of the {@linkplain FreightJobTemplate#everyday second set}
  */
-public record FreightWorkload(double scale, long dataSeed, boolean wideValues, boolean everyday) implements Workload {
+public record FreightWorkload(double scale, long dataSeed, boolean wideValues, boolean everyday)
+    implements Workload {
   /**
    * Adding this to a template's quantile in each round spreads its job sizes evenly, so that all
    * nights are about equally heavy.

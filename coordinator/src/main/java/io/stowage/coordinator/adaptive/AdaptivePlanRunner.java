@@ -36,6 +36,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.protocol.engine.AttemptExecution;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -79,6 +80,7 @@ public final class AdaptivePlanRunner {
   private final DispatchClock clock;
   private final FinishedStageListener listener;
   private MidQueryReplanner ofJob;
+  private KeysFirstPlanner keysFirst;
 
   /** Present while the job runs a transformed plan. */
   private Optional<TransformedPlanGuard> guard;
@@ -157,6 +159,7 @@ public final class AdaptivePlanRunner {
             group.group(),
             group.widths());
     clock = context.clock();
+    keysFirst = newKeysFirstPlanner();
     ofJob = new MidQueryReplanner(plan, data, cluster, settings, clock);
     ofJob.narrowScans();
     replanner = ofJob;
@@ -309,7 +312,16 @@ public final class AdaptivePlanRunner {
     // This makes new nodes, and savings are proven only for the old ones.
     ofJob.narrowScansExceptIn(repaying);
     replanner = ofJob;
+    keysFirst = newKeysFirstPlanner();
     progress.transformationsGivenUp();
+  }
+
+  private KeysFirstPlanner newKeysFirstPlanner() {
+    return new KeysFirstPlanner(
+        data,
+        cluster.workers(),
+        thresholds.filteredRows(),
+        settings.transformations() == TransformationMode.ALWAYS);
   }
 
   /** Gives up the running stages whose rows could only meet an input that has turned out empty. */
@@ -442,19 +454,13 @@ public final class AdaptivePlanRunner {
             .filter(WindowSummaries::lacksSummary)
             .findFirst();
     if (window.isPresent()) {
-      summarize(window.get());
+      replanner.attach(runAside(WindowSummaries.stageFor(window.get())), window.get());
       return Optional.empty();
     }
     List<StageExecution> wave = new ArrayList<>();
-    for (ReadyFragmentFinder.Fragment fragment : ready) {
+    for (ReadyFragmentFinder.Fragment fragment : launchFiltered(ready, needless, wave)) {
       FragmentDecision decision =
-          needless.contains(fragment.plan())
-              ? newAdapter().skip(fragment)
-              : newAdapter().decide(fragment);
-      while (decision instanceof FragmentDecision.CountRows(PhysicalPlan input, long bytes)) {
-        budget.recordLowerBound(input, counter.firstRows(input, bytes));
-        decision = newAdapter().decide(fragment);
-      }
+          needless.contains(fragment.plan()) ? newAdapter().skip(fragment) : decide(fragment);
       if (decision instanceof FragmentDecision.Launch launch && !passesGuard(launch, wave)) {
         if (!guard.orElseThrow().isSureToFinish()) {
           // What other stages measure may yet allow it.
@@ -465,37 +471,118 @@ public final class AdaptivePlanRunner {
                 newAdapter().costliestBroadcast(launch.stage(), launch.assignments()));
       }
       if (decision instanceof FragmentDecision.Launch launch) {
-        replanner.adopt(launch);
-        budget.reserve(launch.stage(), launch.assignments());
-        wave.add(
-            new StageExecution(
-                idFor(launch.stage(), wave.size()),
-                launch.stage(),
-                launch.sampling(),
-                launch.assignments()));
+        add(launch, wave);
       } else if (wave.isEmpty() && decision instanceof FragmentDecision.Replan replan) {
         replanner.apply(replan, thresholds.replanning());
         return Optional.empty();
       }
     }
     if (wave.isEmpty() && running.isEmpty()) {
+      if (keysFirst.stopWaiting()) {
+        return Optional.empty();
+      }
       throw new PlainPlanNeeded();
     }
     return Optional.of(wave);
   }
 
-  /** Runs the stage that a window needs first. Its rows are read where they are. */
-  private void summarize(PhysicalPlan window) throws InterruptedException {
-    PhysicalPlan plan = WindowSummaries.stageFor(window);
+  private FragmentDecision decide(ReadyFragmentFinder.Fragment fragment)
+      throws InterruptedException {
+    FragmentDecision decision = newAdapter().decide(fragment);
+    while (decision instanceof FragmentDecision.CountRows(PhysicalPlan input, long bytes)) {
+      budget.recordLowerBound(input, counter.firstRows(input, bytes));
+      decision = newAdapter().decide(fragment);
+    }
+    return decision;
+  }
+
+  private void add(FragmentDecision.Launch launch, List<StageExecution> wave) {
+    replanner.adopt(launch);
+    budget.reserve(launch.stage(), launch.assignments());
+    wave.add(
+        new StageExecution(
+            idFor(launch.stage(), wave.size()),
+            launch.stage(),
+            launch.sampling(),
+            launch.assignments()));
+  }
+
+  /**
+   * Starts an empty wave with the inputs that their partners' keys filter, as far as the budget
+   * pays for sending those. Returns the other fragments that should run now.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  private List<ReadyFragmentFinder.Fragment> launchFiltered(
+      List<ReadyFragmentFinder.Fragment> ready,
+      Set<PhysicalPlan> needless,
+      List<StageExecution> wave)
+      throws InterruptedException {
+    if (!newAdapter().mayBroadcast()
+        || replanner != ofJob
+        || settings.transformations() == TransformationMode.OFF) {
+      return ready;
+    }
+    List<PhysicalPlan> needed =
+        ReadyFragmentFinder.notStarted(
+                replanner.plan(),
+                Sets.union(replanner.finished(), RecursionRounds.repeatedIn(replanner.plan())),
+                Lists.transform(running, StageExecution::plan))
+            .stream()
+            .filter(node -> node.inputs().stream().noneMatch(needless::contains))
+            .toList();
+    return keysFirst.launch(replanner, needed, ready, new FiltersOfWave(wave));
+  }
+
+  /** Runs the stages of key filters with the job's own dispatcher and budget. */
+  private final class FiltersOfWave implements KeysFirstPlanner.FilterRunner {
+    private final List<StageExecution> wave;
+
+    FiltersOfWave(List<StageExecution> wave) {
+      this.wave = wave;
+    }
+
+    @Override
+    public boolean isInputReady(PhysicalPlan exchange) {
+      return newAdapter().isInputReady(exchange);
+    }
+
+    @Override
+    public StageExecution readKeys(PhysicalPlan stage) throws InterruptedException {
+      dispatcher.recomputeLostOutputs(List.copyOf(ReadyFragmentFinder.materializedInputs(stage)));
+      return runAside(stage);
+    }
+
+    @Override
+    public boolean tryLaunch(ReadyFragmentFinder.Fragment filtered) throws InterruptedException {
+      PhysicalPlan semiJoin = filtered.plan();
+      dispatcher.recomputeLostOutputs(
+          List.copyOf(ReadyFragmentFinder.materializedInputs(semiJoin)));
+      budget.extras().addKeyFilter(semiJoin.operator());
+      if (decide(filtered) instanceof FragmentDecision.Launch planned
+          && ReadyFragmentFinder.isSame(planned.subtree(), semiJoin)) {
+        var launch =
+            new FragmentDecision.Launch(
+                semiJoin.input(), planned.stage(), planned.assignments(), planned.sampling());
+        if (passesGuard(launch, wave)) {
+          add(launch, wave);
+          return true;
+        }
+      }
+      return false;
+    }
+  }
+
+  /** Runs a stage that another one needs first. Its rows are read where they are. */
+  private StageExecution runAside(PhysicalPlan plan) throws InterruptedException {
     var launch =
         (FragmentDecision.Launch)
             newAdapter().decide(new ReadyFragmentFinder.Fragment(plan, Optional.empty()));
-    var summary = new StageExecution(idFor(plan, 0), plan, Optional.empty(), launch.assignments());
-    dispatcher.run(List.of(summary), thresholds.relayLimits());
-    excessBytes += budget.charge(List.of(summary));
-    count(summary);
-    replanner.attach(summary, window);
-    progress.sideStageFinished(summary, budget.measured());
+    var stage = new StageExecution(idFor(plan, 0), plan, Optional.empty(), launch.assignments());
+    dispatcher.run(List.of(stage), thresholds.relayLimits());
+    excessBytes += budget.charge(List.of(stage));
+    count(stage);
+    progress.sideStageFinished(stage, budget.measured());
+    return stage;
   }
 
   private boolean passesGuard(FragmentDecision.Launch launch, List<StageExecution> wave)

@@ -69,6 +69,11 @@ public record AdaptiveThresholds(
     return ExchangeRelayPlan.Limits.of(maxExchangePeers, workerMemory);
   }
 
+  /** The fewest rows that are worth two more stages, to filter them before they move. */
+  long filteredRows() {
+    return hotKeyRows / 16;
+  }
+
   /** The rows that one split of a large task reads. By default that takes under a second. */
   public long splitRows() {
     return LongMath.saturatedMultiply(4, hotKeyRows);

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import com.google.common.collect.Sets;
 import io.stowage.coordinator.patch.FullRunNeeded;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.expr.Column;
@@ -43,10 +44,11 @@ import java.util.function.Predicate;
 public final class ExtraOperators {
   private final Predicate<PhysicalOperator> isExtra;
   private final boolean isPatch;
+  private final Set<PhysicalOperator> keyFilters = Sets.newIdentityHashSet();
   private final IdentityHashMap<PhysicalPlan, PhysicalPlan> unrestricted = new IdentityHashMap<>();
 
   private ExtraOperators(Predicate<PhysicalOperator> isExtra, boolean isPatch) {
-    this.isExtra = isExtra;
+    this.isExtra = isExtra.or(keyFilters::contains);
     this.isPatch = isPatch;
   }
 
@@ -74,6 +76,11 @@ public final class ExtraOperators {
               case PhysicalOperator _ -> false;
             },
         true);
+  }
+
+  /** Adds the semi join of a {@link PartnerKeyFilter}, which any job may have. */
+  void addKeyFilter(PhysicalOperator semiJoin) {
+    keyFilters.add(semiJoin);
   }
 
   boolean isPatch() {

@@ -128,6 +128,23 @@ final class MidQueryReplanner {
     PlanChecker.checkPinned(plan, tables());
   }
 
+  /**
+   * Adds a finished stage that only a later launch will read. Returns false if the checker would
+   * then refuse the plan, since it keeps fewer facts of an output that has several readers.
+   */
+  boolean tryAdd(StageExecution side) {
+    JobPlan larger =
+        ReadyFragmentFinder.materialize(
+            plan, side.plan(), side.id(), side.plan(), measured.keySet());
+    if (!PlanChecker.acceptsPinned(larger, tables())) {
+      return false;
+    }
+    plan = larger;
+    finished.add(side.id());
+    measured.put(side.id(), side.output());
+    return true;
+  }
+
   /** Takes finished subplans as they are described, with their sizes. */
   void supply(Map<Integer, PhysicalPlan> outputs, boolean replans) {
     SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>(plan.materialized());

@@ -3,6 +3,7 @@ package io.stowage.coordinator.adaptive;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
+import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
@@ -15,6 +16,8 @@ import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.RecursiveRows;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.PlannedExchange;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -212,6 +215,21 @@ final class ReadyFragmentFinder {
     materialized.put(id, stage);
     cut.materialized().forEach(materialized::putIfAbsent);
     return new JobPlan(materialized, cut.root());
+  }
+
+  /** An input that gives every task the whole output of a finished stage. */
+  static PhysicalPlan broadcastOf(StageExecution stage) {
+    PhysicalPlan scan =
+        new PhysicalPlan(
+            MaterializedScan.whole(stage.id(), stage.plan().columns()),
+            List.of(),
+            stage.plan().delivered(),
+            stage.output());
+    return new PhysicalPlan(
+        new Exchange(new ExchangeKind.Broadcast()),
+        List.of(scan),
+        DeliveredProperties.unordered(Distribution.REPLICATED),
+        stage.output());
   }
 
   /** Two branches of a plan may be equal and still be different work. */

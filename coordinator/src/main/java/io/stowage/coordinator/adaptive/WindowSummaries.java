@@ -54,19 +54,7 @@ final class WindowSummaries {
 
   /** The window, with the output of that stage for its second input. */
   static PhysicalPlan reading(PhysicalPlan window, StageExecution summary) {
-    PhysicalPlan scan =
-        new PhysicalPlan(
-            MaterializedScan.whole(summary.id(), summary.plan().columns()),
-            List.of(),
-            summary.plan().delivered(),
-            summary.output());
-    PhysicalPlan broadcast =
-        new PhysicalPlan(
-            new Exchange(new ExchangeKind.Broadcast()),
-            List.of(scan),
-            DeliveredProperties.unordered(Distribution.REPLICATED),
-            summary.output());
-    return window.withInputs(List.of(window.input(), broadcast));
+    return window.withInputs(List.of(window.input(), ReadyFragmentFinder.broadcastOf(summary)));
   }
 
   /** The same rows in no order, without most of the columns that are not wanted. */

@@ -161,8 +161,7 @@ class ScalingIdiomsTest {
 
   @Test
   void soDoesOneWhoseCellsAllHaveAFilter() throws InterruptedException {
-    for (String cell :
-        List.of("sum(kg)", "count(*)", "avg(id)", "max(zip)", "bool_or(kg > 90)")) {
+    for (String cell : List.of("sum(kg)", "count(*)", "avg(id)", "max(zip)", "bool_or(kg > 90)")) {
       assertThat(filteredPivot(cell).planned().nodes())
           .as(cell)
           .anyMatch(

@@ -62,6 +62,12 @@ public final class PlanChecker {
     }
   }
 
+  /** Whether the claims of such a plan hold, for a change that a job can do without. */
+  public static boolean acceptsPinned(JobPlan plan, TableLookup tables) {
+    PlanChecker checker = new PlanChecker(plan, tables);
+    return checker.passes(checker.scanned.keySet());
+  }
+
   /** Checks, in addition, that a plan which writes a table's own rows again keeps their order. */
   public static void checkRewrite(JobPlan plan, Table table) {
     try {

@@ -16,8 +16,9 @@ public enum TransformationMode {
   OFF,
 
   /**
-   * A transformed plan is used wherever there is one. So is a window that many tasks share. This is
-   * for testing the rules, since they seldom pay on tables of a few rows.
+   * A transformed plan is used wherever there is one. So is a window that many tasks share, and a
+   * filter by a join partner's keys. This is for testing the rules, since they seldom pay on tables
+   * of a few rows.
    */
   ALWAYS
 }

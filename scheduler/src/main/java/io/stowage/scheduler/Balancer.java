@@ -154,6 +154,7 @@ final class Balancer<T> {
           && now >= batch.notRecalledBefore
           && now - batch.startedAt >= LEAST_GAIN_OF_RECALL
           && batch.size() > 0
+          && batch.awaited.isEmpty()
           && !facts.isLimitedByLink(batch.first(), late.worker)) {
         offersOf(batch, limit, now)
             .forEach(

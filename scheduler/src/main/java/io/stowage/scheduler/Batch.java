@@ -35,8 +35,8 @@ public final class Batch<T> {
   /** The share of its work that repeats work which may yet be had from elsewhere. */
   final double hedgedShare;
 
-  /** The outputs that it may be waiting for, with their tasks' {@link TaskNode#chosenRun} then. */
-  final Map<TaskNode<T>, Integer> slowInputs = new LinkedHashMap<>();
+  /** The outputs on lagging, silent or lost workers that it waits for, and since when. */
+  final Map<TaskNode<T>, Long> awaited = new LinkedHashMap<>();
 
   long work;
   double charged;
@@ -116,7 +116,7 @@ public final class Batch<T> {
 
   private static double doubtOf(Observation seen) {
     return switch (seen.activity()) {
-      case FETCHING, WAITING -> 0;
+      case WAITING -> 0;
       case COMPUTING -> DOUBT_WHILE_COMPUTING;
       case UNEXPLAINED -> 1;
     };
@@ -129,10 +129,6 @@ public final class Batch<T> {
 
   boolean isWaiting() {
     return doubtOf(latest) == 0;
-  }
-
-  boolean isFetching() {
-    return latest.activity() == Activity.FETCHING;
   }
 
   boolean isStalled() {

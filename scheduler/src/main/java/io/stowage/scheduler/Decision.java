@@ -17,12 +17,6 @@ public sealed interface Decision<T> {
    */
   record Recall<T>(Batch<T> batch, List<T> tasks, WorkerId helper) implements Decision<T> {}
 
-  /**
-   * Outputs that the batch may be waiting for can now be had from a quicker worker. Have it give up
-   * the tasks whose input has not arrived.
-   */
-  record Redirect<T>(Batch<T> batch) implements Decision<T> {}
-
   /** The batch has made no progress for a minute. Its tasks also run elsewhere, if they can. */
   record Hung<T>(Batch<T> batch) implements Decision<T> {}
 

@@ -1,5 +1,6 @@
 package io.stowage.scheduler;
 
+import java.util.HashSet;
 import io.stowage.scheduler.Facts.Input;
 import io.stowage.scheduler.TaskNode.Goal;
 import io.stowage.scheduler.TaskNode.Output;
@@ -19,6 +20,9 @@ import java.util.Set;
  * <p>Say that a worker dies with one output of a stage that 1,000 tasks read. Each reader that is
  * about to be sent finds the stage incomplete, and waits for it. The first of them opens the lost
  * task. When that has ended, the stage wakes its waiters. No other task is looked at.
+ *
+ * <p>Among 1,000 senders some are always silent, so those hold up no reader. It starts, fetches from
+ * the others, and gets the rest from the sender or from its repeat, whichever is there first.
  */
 final class Demand<T> {
   /** What keeps a task from starting. */
@@ -81,12 +85,33 @@ final class Demand<T> {
       open(task);
       return;
     }
+    task.awaitedBy = null;
     reopen(task, State.BLOCKED);
     if (task.hasWaiters()) {
       wake(task.waiters());
     }
-    if (task.stage.unreadable.isEmpty()) {
+    if (task.stage.missing.isEmpty()) {
       wake(task.stage.waiters);
+    }
+  }
+
+  /** Has an output made again, if it cannot be read. */
+  void await(TaskNode<T> producer, Batch<T> reader) {
+    if (!producer.output.isReadable()) {
+      producer.awaitedBy = reader;
+      open(producer);
+    }
+  }
+
+  /** A batch that starts will wait for all that it needs of silent workers. */
+  void started(Batch<T> reader) {
+    Set<StageNode<T>> wholeStages = new HashSet<>();
+    for (TaskNode<T> task : reader.nodes) {
+      for (Input<T> input : facts.inputsOf(task.subject)) {
+        if (input.positions().isPresent() || wholeStages.add(input.stage())) {
+          among(input, input.stage().unreadable).forEach(producer -> await(producer, reader));
+        }
+      }
     }
   }
 
@@ -102,7 +127,7 @@ final class Demand<T> {
         && !task.isCovered()
         && (task.goal == Goal.READABLE
             || (task.goal == Goal.ENDED_ONCE && task.output == Output.NONE)
-            || (task.fetchedBy != null && task.fetchedBy.isRunning && task.fetchedBy.isFetching())
+            || (task.awaitedBy != null && task.awaitedBy.isRunning)
             || (task.hasWaiters() && isAnyStillWaiting(task.waiters()))
             || isAnyStillWaiting(task.stage.waiters));
   }
@@ -125,10 +150,10 @@ final class Demand<T> {
     Obstacle obstacle = Obstacle.NONE;
     for (Input<T> input : facts.inputsOf(task.subject)) {
       StageNode<T> stage = input.stage();
-      Collection<TaskNode<T>> missing = among(input, stage.unreadable);
-      if (missing.isEmpty()) {
+      if (among(input, input.mayBeAwaited() ? stage.missing : stage.unreadable).isEmpty()) {
         continue;
       }
+      Collection<TaskNode<T>> missing = among(input, stage.unreadable);
       task.state = State.BLOCKED;
       if (input.positions().isEmpty()) {
         obstacle = Obstacle.WHOLE_STAGE;
@@ -153,7 +178,7 @@ final class Demand<T> {
   }
 
   /** Those of some tasks of an input's stage that it reads. */
-  static <T> Collection<TaskNode<T>> among(Input<T> input, Set<TaskNode<T>> tasks) {
+  private static <T> Collection<TaskNode<T>> among(Input<T> input, Set<TaskNode<T>> tasks) {
     if (tasks.isEmpty() || input.positions().isEmpty()) {
       return tasks;
     }

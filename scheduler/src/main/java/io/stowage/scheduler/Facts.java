@@ -14,9 +14,10 @@ public interface Facts<T> {
    * Outputs of an earlier stage that a task reads.
    *
    * @param positions empty if it reads them all
-   * @param isFetched whether they may be on any worker
+   * @param mayBeAwaited whether the task can start while some lie on a silent worker, and be told
+   *     of their new place
    */
-  record Input<T>(StageNode<T> stage, Optional<List<Integer>> positions, boolean isFetched) {}
+  record Input<T>(StageNode<T> stage, Optional<List<Integer>> positions, boolean mayBeAwaited) {}
 
   /**
    * How a worker is doing.
@@ -28,9 +29,7 @@ public interface Facts<T> {
 
   /** What a worker's heartbeats say of a batch. */
   enum Activity {
-    /** It waits for its input. */
-    FETCHING,
-    /** It may be waiting for the network, as a second run would. */
+    /** It may be waiting for its input or the network, as a second run would. */
     WAITING,
     /** It computes on a worker of normal speed, so if it is late, it is probably large. */
     COMPUTING,

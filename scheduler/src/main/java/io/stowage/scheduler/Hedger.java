@@ -82,12 +82,9 @@ final class Hedger<T> {
    * has waited for as long as that would take, which at most doubles the shorter of the two waits.
    */
   List<Hedge<T>> ofInputs(Batch<T> reader, long now) {
-    if (now - reader.startedAt < LEAST_GAIN) {
-      return List.of();
-    }
     List<Hedge<T>> hedges = new ArrayList<>();
     Map<List<Object>, List<TaskNode<T>>> byPart = new LinkedHashMap<>();
-    for (TaskNode<T> producer : reader.slowInputs.keySet()) {
+    for (TaskNode<T> producer : reader.awaited.keySet()) {
       if (producer.output == TaskNode.Output.LAGGING
           && producer.runs.isEmpty()
           && !facts.isPinned(producer.subject)) {
@@ -97,25 +94,10 @@ final class Hedger<T> {
       }
     }
     for (List<TaskNode<T>> tasks : byPart.values()) {
-      hedges.addAll(spread(tasks, Optional.empty(), (double) (now - reader.startedAt), now));
+      long since = tasks.stream().mapToLong(it -> reader.awaited.getOrDefault(it, now)).min().orElse(now);
+      hedges.addAll(spread(tasks, Optional.empty(), (double) (now - since), now));
     }
     return hedges;
-  }
-
-  /** Notes the outputs that a batch is to fetch from lagging, silent or lost workers. */
-  void noteSlowInputs(Batch<T> reader) {
-    Set<StageNode<T>> wholeStages = new HashSet<>();
-    for (TaskNode<T> task : reader.nodes) {
-      for (Input<T> input : facts.inputsOf(task.subject)) {
-        StageNode<T> stage = input.stage();
-        if (input.isFetched() && (input.positions().isPresent() || wholeStages.add(stage))) {
-          for (Set<TaskNode<T>> slow : List.of(stage.lagging, stage.unreadable)) {
-            Demand.among(input, slow)
-                .forEach(it -> reader.slowInputs.putIfAbsent(it, it.chosenRun));
-          }
-        }
-      }
-    }
   }
 
   /** Gives each task to the helper that would end it first. Empty unless all end in time. */

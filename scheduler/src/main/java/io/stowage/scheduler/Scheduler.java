@@ -39,6 +39,9 @@ public final class Scheduler<T> {
   private static final long LATEST_REVIEW = Duration.ofSeconds(1).toNanos();
   private static final long PARKING_TIME = Duration.ofMillis(250).toNanos();
 
+  /** A wait has usually lasted this long when a heartbeat first tells of it. */
+  private static final long AGE_OF_REPORT = Duration.ofMillis(750).toNanos();
+
   /** What it takes to start and report a task. */
   private static final long WORK_OF_ANY_TASK = Duration.ofMillis(2).toNanos();
 
@@ -69,15 +72,28 @@ public final class Scheduler<T> {
     }
   }
 
-  /** {@code run} is a number that differs for each of the task's outputs. */
-  public void outputChanged(TaskNode<T> task, Output output, int run) {
-    task.chosenRun = run;
+  public void outputChanged(TaskNode<T> task, Output output) {
     if (output != task.output) {
       if (task.output != Output.NONE) {
         fleet.forgetCandidates();
       }
       demand.outputChanged(task, output);
       overtaken.addAll(task.runs);
+    }
+  }
+
+  /**
+   * Replaces the outputs on lagging, silent or lost workers that a batch waits for. The caller
+   * reports them again from time to time, and tells the batch if they can be had elsewhere.
+   */
+  public void awaits(Batch<T> reader, Set<TaskNode<T>> producers, long now) {
+    reader.awaited.keySet().retainAll(producers);
+    for (TaskNode<T> producer : producers) {
+      reader.awaited.putIfAbsent(producer, Math.max(reader.startedAt, now - AGE_OF_REPORT));
+      demand.await(producer, reader);
+    }
+    if (!producers.isEmpty() && budget.allowsForSlow()) {
+      hedger.ofInputs(reader, now).forEach(it -> start(it, Batch.Reason.SLOW_SENDER, now));
     }
   }
 
@@ -257,35 +273,9 @@ public final class Scheduler<T> {
       if (recalls.isEmpty() && budget.allowsForSlow()) {
         hedger.ofRun(batch, now).forEach(it -> start(it, Batch.Reason.SLOW_RUN, now));
       }
-      followSlowInputs(batch, now);
     }
     fleet.toFill.add(agenda);
     reviewLater(agenda, now);
-  }
-
-  /** A reader is redirected only when all that it may be waiting for can be had elsewhere. */
-  private void followSlowInputs(Batch<T> reader, long now) {
-    if (!reader.isFetching()) {
-      return;
-    }
-    hedger.noteSlowInputs(reader);
-    if (budget.allowsForSlow()) {
-      hedger.ofInputs(reader, now).forEach(it -> start(it, Batch.Reason.SLOW_SENDER, now));
-    }
-    boolean hasAnyMoved = false;
-    boolean isAnyAwaited = false;
-    for (var input : reader.slowInputs.entrySet()) {
-      TaskNode<T> producer = input.getKey();
-      hasAnyMoved |= producer.chosenRun != input.getValue();
-      isAnyAwaited |= !producer.output.isReadable() || producer.isCovered();
-      if (!producer.output.isReadable()) {
-        producer.fetchedBy = reader;
-        demand.open(producer);
-      }
-    }
-    if (hasAnyMoved && !isAnyAwaited) {
-      decisions.add(new Decision.Redirect<>(reader));
-    }
   }
 
   private void reviewLater(WorkerAgenda<T> agenda, long now) {
@@ -359,7 +349,7 @@ public final class Scheduler<T> {
     Batch<T> batch = new Batch<>(agenda, runs.tasks(), reason, now);
     agenda.started(batch);
     budget.started(batch);
-    hedger.noteSlowInputs(batch);
+    demand.started(batch);
     decisions.add(new Decision.Start<>(batch));
     if (!agenda.hasReview) {
       reviewLater(agenda, now);

@@ -9,10 +9,10 @@ import java.util.function.ToIntFunction;
 public final class StageNode<T> {
   private final List<TaskNode<T>> tasks;
 
-  /** The tasks whose outputs cannot be read now, and those whose outputs lie on lagging workers. */
+  /** The tasks whose outputs cannot be read now, and those of them that have none at all. */
   final Set<TaskNode<T>> unreadable = new LinkedHashSet<>();
 
-  final Set<TaskNode<T>> lagging = new LinkedHashSet<>();
+  final Set<TaskNode<T>> missing = new LinkedHashSet<>();
 
   /** Blocked tasks that read all its outputs. */
   final Set<TaskNode<T>> waiters = new LinkedHashSet<>();
@@ -25,6 +25,7 @@ public final class StageNode<T> {
   public StageNode(List<T> subjects, ToIntFunction<T> part) {
     tasks = subjects.stream().map(it -> new TaskNode<>(it, this, part.applyAsInt(it))).toList();
     unreadable.addAll(tasks);
+    missing.addAll(tasks);
   }
 
   public List<TaskNode<T>> tasks() {
@@ -54,6 +55,6 @@ public final class StageNode<T> {
     reported += task.output == TaskNode.Output.NONE ? 1 : 0;
     task.output = output;
     var _ = output.isReadable() ? unreadable.remove(task) : unreadable.add(task);
-    var _ = output == TaskNode.Output.LAGGING ? lagging.add(task) : lagging.remove(task);
+    var _ = output.isReadable() || output == TaskNode.Output.SILENT ? missing.remove(task) : missing.add(task);
   }
 }

@@ -56,11 +56,8 @@ public final class TaskNode<T> {
   Goal goal = Goal.NOTHING;
   State state = State.IDLE;
 
-  /** Says which of its runs made the output that readers are now given. */
-  int chosenRun;
-
-  /** The batch that was last seen to wait for its output, which cannot be read. */
-  @Nullable Batch<T> fetchedBy;
+  /** The last batch that was known to wait for its output, which cannot be read. */
+  @Nullable Batch<T> awaitedBy;
 
   /** Zero until the task is first placed. */
   long work;

@@ -1,5 +1,7 @@
 package io.stowage.scheduler;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.stowage.model.table.WorkerId;
 import io.stowage.scheduler.TaskNode.Goal;
 import io.stowage.scheduler.TaskNode.Output;
@@ -207,11 +209,6 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
       case Decision.Start(Batch<Split> batch) -> start(batch);
       case Decision.Stop(Batch<Split> batch) -> stop(batch);
       case Decision.Recall<Split> recall -> after(ONE_WAY, () -> surrender(recall));
-      case Decision.Redirect(Batch<Split> batch) -> {
-        if (isFetching(batch)) {
-          stop(batch);
-        }
-      }
       case Decision.Hung<Split> _, Decision.Unplaceable<Split> _ ->
           throw new AssertionError(decision);
     }
@@ -267,8 +264,12 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
       unfinished -= split.output == null ? 1 : 0;
       if (split.output == null || split.output.sendingTime > 0) {
         split.output = node;
-        scheduler.outputChanged(taskOf(split), Output.READABLE, node.id.hashCode());
+        scheduler.outputChanged(taskOf(split), Output.READABLE);
       }
+    }
+    if (onSlowSenders.removeIf(it -> it.output != null && it.output.sendingTime == 0) && onSlowSenders.isEmpty()) {
+      sent.values().forEach(reader -> reader.fetchedAt = Math.min(reader.fetchedAt, now + ONE_WAY));
+      nodes.forEach(reader -> after(ONE_WAY, reader::work));
     }
   }
 
@@ -279,12 +280,26 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     for (TaskNode<Split> task : stages.getFirst().tasks()) {
       if (task.subject.output == node) {
         onSlowSenders.add(task.subject);
-        scheduler.outputChanged(task, state, node.id.hashCode());
+        scheduler.outputChanged(task, state);
       }
     }
     for (Node reader : nodes) {
       reader.messages.forEach(it -> it.fetchedAt = now + sendingTime);
       after(sendingTime, reader::work);
+    }
+    after(SECOND, this::reportWaits);
+  }
+
+  private void reportWaits() {
+    Set<TaskNode<Split>> awaited = new LinkedHashSet<>();
+    onSlowSenders.forEach(split -> awaited.add(taskOf(split)));
+    for (Node node : nodes) {
+      node.messages.stream()
+          .filter(it -> isFetching(it.batch) && it.batch.first().stage == 1)
+          .forEach(it -> scheduler.awaits(it.batch, awaited, now));
+    }
+    if (!awaited.isEmpty()) {
+      after(SECOND / 4, this::reportWaits);
     }
   }
 
@@ -364,6 +379,6 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     questions++;
     Activity computing =
         node(batch.worker()).reported.speed() >= 0.7 ? Activity.COMPUTING : Activity.UNEXPLAINED;
-    return new Observation(isFetching(batch) ? Activity.FETCHING : computing, false, 0);
+    return new Observation(isFetching(batch) ? Activity.WAITING : computing, false, 0);
   }
 }

@@ -135,7 +135,7 @@ final class UnevenFleetTest {
 
     assertThat(fleet.runJob(1, 2, SECOND) - first).isLessThan(12 * SECOND);
     assertThat(fleet.hedgedTime).isLessThan(5 * SECOND);
-    assertThat(fleet.sentMessages).as("each reader is sent twice").isLessThan(3 * 40 + 10);
+    assertThat(fleet.sentMessages).as("each reader is sent once").isLessThan(2 * 40 + 10);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.stowage.bench.controlplane;
 
+import io.stowage.protocol.engine.Redirection;
 import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -146,7 +147,7 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   }
 
   @Override
-  public CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks) {
+  public CompletableFuture<Void> redirect(long attempt, Redirection news) {
     return CompletableFuture.allOf();
   }
 

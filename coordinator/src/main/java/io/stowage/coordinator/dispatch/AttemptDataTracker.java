@@ -215,6 +215,11 @@ public final class AttemptDataTracker implements DataLocations {
     noteChange(run);
   }
 
+  /** The tasks of which the worker has, or once had, an output or a copy. */
+  Set<TaskExecution> producersOn(WorkerId worker) {
+    return outputsOn.get(worker);
+  }
+
   /** Gives readers another output of a task in place of one on a lagging worker, if it has one. */
   boolean leaveLaggingWorker(TaskExecution run) {
     TaskOutput before = run.output();

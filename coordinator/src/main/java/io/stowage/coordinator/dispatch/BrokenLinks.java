@@ -49,6 +49,10 @@ final class BrokenLinks {
     failedForwarders.removeAll(holder);
   }
 
+  boolean isEmpty() {
+    return unreachedBy.isEmpty();
+  }
+
   boolean isBroken(WorkerId reader, WorkerId holder) {
     return unreachedBy.containsEntry(reader, holder);
   }

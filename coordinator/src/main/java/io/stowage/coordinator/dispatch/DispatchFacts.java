@@ -53,12 +53,13 @@ final class DispatchFacts implements Facts<TaskExecution> {
 
   @Override
   public List<Input<TaskExecution>> inputsOf(TaskExecution run) {
+    boolean mayWait = !run.stage().onlyForwards() && !run.hasGivenUpWaiting() && data.links().isEmpty();
     List<Input<TaskExecution>> inputs = new ArrayList<>();
     for (AssignedInput input : run.assignment().inputs().values()) {
       switch (input) {
-        case AssignedInput.AllSenders(int id) -> inputs.add(input(id, Optional.empty(), true));
+        case AssignedInput.AllSenders(int id) -> inputs.add(input(id, Optional.empty(), mayWait));
         case AssignedInput.SomeSenders(int id, List<Integer> outputs, boolean _) ->
-            inputs.add(input(id, Optional.of(outputs), !run.stage().onlyForwards()));
+            inputs.add(input(id, Optional.of(outputs), mayWait));
         case AssignedInput.LocalOutputs(int id, List<Integer> outputs) ->
             inputs.add(input(id, Optional.of(outputs), false));
         case AssignedInput.AlignedOutputs(int id, List<Integer> outputs) ->
@@ -69,9 +70,9 @@ final class DispatchFacts implements Facts<TaskExecution> {
     return inputs;
   }
 
-  private Input<TaskExecution> input(int id, Optional<List<Integer>> outputs, boolean isFetched) {
+  private Input<TaskExecution> input(int id, Optional<List<Integer>> outputs, boolean mayWait) {
     StageExecution stage = data.stage(id);
-    return new Input<>(stage.node(), outputs, isFetched && !stage.isJoinedInPlace());
+    return new Input<>(stage.node(), outputs, mayWait && !stage.isJoinedInPlace());
   }
 
   @Override
@@ -171,20 +172,22 @@ final class DispatchFacts implements Facts<TaskExecution> {
     boolean isStalled = false;
     boolean isFetching = false;
     boolean hasWork = false;
+    boolean isHeldUp = false;
     long diskWaitMillis = 0;
     for (WorkerActivity.StageProgress progress : load.activity(worker).stages()) {
       if (progress.attempt() == attempt && progress.stage() == stage) {
         isStalled |=
             progress.stalled()
                 || (progress.computedTasks() == batch.size() && !load.networkMayDelay(worker));
+        isHeldUp |= progress.awaitedSenders().stream().anyMatch(it -> !data.answers(it) || data.isLagging(it));
         isFetching |= progress.fetchingTasks() > 0;
         hasWork |= progress.computedTasks() + progress.fetchingTasks() < batch.size();
         diskWaitMillis += progress.stalled() ? 0 : progress.diskWaitMillis();
       }
     }
     return new Observation(
-        isFetching && !hasWork ? Activity.FETCHING : activityOf(batch, hasWork, isStalled),
-        isStalled,
+        isHeldUp || (isFetching && !hasWork) ? Activity.WAITING : activityOf(batch, hasWork, isStalled),
+        isStalled && !isHeldUp,
         TimeUnit.MILLISECONDS.toNanos(diskWaitMillis));
   }
 

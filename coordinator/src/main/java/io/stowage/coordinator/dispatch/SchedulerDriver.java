@@ -49,6 +49,7 @@ final class SchedulerDriver {
   private final TaskCandidates candidates;
   private final TaskFaultHandler faults;
   private final HolderProbes probes;
+  private final ReaderRedirector redirector;
   private final Scheduler<TaskExecution> scheduler;
   private final Map<WorkerId, Long> silentSince = new HashMap<>();
   private final Map<Batch<TaskExecution>, WorkerTaskBatch> running = new LinkedHashMap<>();
@@ -81,6 +82,7 @@ final class SchedulerDriver {
     this.candidates = new TaskCandidates(data, forwarding);
     this.faults = new TaskFaultHandler(attempt, execution, data, listener, forwarding);
     this.probes = new HolderProbes(execution, data);
+    this.redirector = new ReaderRedirector(attempt, execution, data);
     this.scheduler =
         new Scheduler<>(
             new DispatchFacts(attempt, data, execution.clusterLoad(), candidates, this::now));
@@ -138,10 +140,9 @@ final class SchedulerDriver {
       List.copyOf(running.values()).forEach(this::abandonIfLost);
       probes.held().forEach(ended::add);
     }
-    for (TaskExecution run : data.takeChangedOutputs()) {
-      scheduler.outputChanged(
-          run.node(), run.outputState(data), run.isReported() ? run.output().task() : -1);
-    }
+    List<TaskExecution> changed = data.takeChangedOutputs();
+    changed.forEach(run -> scheduler.outputChanged(run.node(), run.outputState(data)));
+    redirector.announce(changed, running.values());
   }
 
   private void carryOut(Decision<TaskExecution> decision) {
@@ -150,10 +151,6 @@ final class SchedulerDriver {
       case Decision.Stop(Batch<TaskExecution> batch) ->
           sent(batch).filter(it -> !it.outcomes().isDone()).ifPresent(this::abandon);
       case Decision.Recall<TaskExecution> recall -> recall(recall);
-      case Decision.Redirect(Batch<TaskExecution> batch) ->
-          sent(batch)
-              .ifPresent(
-                  it -> execution.stopFetching(it.worker(), List.copyOf(it.tasksById().keySet())));
       case Decision.Hung(Batch<TaskExecution> batch) -> sent(batch).ifPresent(this::noteHung);
       case Decision.Unplaceable(TaskExecution run) -> noteUnplaceable(run);
     }
@@ -413,7 +410,7 @@ final class SchedulerDriver {
     abandonAll();
   }
 
-  /** Reads the workers' health. */
+  /** Reads the workers' health, and what their tasks wait for. */
   void followWorkers() {
     data.refresh();
     List<WorkerId> silent = data.workers().allIn(Standing.SILENT);
@@ -424,6 +421,8 @@ final class SchedulerDriver {
         faults.giveUp(worker);
       }
     }
+    reportChanges();
+    running.forEach((batch, call) -> scheduler.awaits(batch, redirector.follow(call, now()), now()));
   }
 
   private long noteSilence(WorkerId worker) {

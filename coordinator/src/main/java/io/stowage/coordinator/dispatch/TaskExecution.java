@@ -50,6 +50,9 @@ final class TaskExecution {
    */
   private final List<TaskOutput> spares = new ArrayList<>();
 
+  /** All of those that it has ever had, in that order, since a reader may have been sent any. */
+  private final List<TaskOutput> everyOutput = new ArrayList<>(1);
+
   /** Whether a hedge has given other rows than the output that it was to stand in for. */
   private boolean hasDiffered;
 
@@ -60,6 +63,7 @@ final class TaskExecution {
   private int forgivenLaunches;
   private int excusedLaunches;
   private int lostRuns;
+  private boolean hasGivenUpWaiting;
   private boolean released;
   private boolean retired;
 
@@ -109,6 +113,16 @@ final class TaskExecution {
   void renewLaunches() {
     forgivenLaunches = launches - brokenLinks.size();
     excusedLaunches = 0;
+    hasGivenUpWaiting = false;
+  }
+
+  /** Notes a run that has stopped waiting for an absent sender, as the next one might too. */
+  void gaveUpWaiting() {
+    hasGivenUpWaiting = true;
+  }
+
+  boolean hasGivenUpWaiting() {
+    return hasGivenUpWaiting;
   }
 
   /** Notes a launch that failed through no fault of the task, as by a planned stop. */
@@ -201,6 +215,10 @@ final class TaskExecution {
     return spares;
   }
 
+  List<TaskOutput> everyOutput() {
+    return everyOutput;
+  }
+
   boolean mayForwardTo(WorkerId worker) {
     return !refusedCopies.contains(worker);
   }
@@ -212,6 +230,7 @@ final class TaskExecution {
   /** Accepts the output of the task that forwarded this one's. */
   void addCopy(TaskReport forwarder, WorkerId worker) {
     copies.add(new TaskOutput(forwarder.task(), worker, output().interval(), output().measure()));
+    everyOutput.add(copies.getLast());
   }
 
   /** The worker that has some of its inputs, or for which they are being forwarded. */
@@ -337,7 +356,7 @@ final class TaskExecution {
     } else if (latest.files().isEmpty()
         && report.fingerprint() == latest.fingerprint()
         && report.output().equals(latest.output())) {
-      spares.add(outputOf(latest, worker));
+      spares.add(addOutput(latest, worker));
       chooseOutput(data);
     } else if (isSettled(data) || isOnSilentWorker(data)) {
       hasDiffered = true;
@@ -351,10 +370,11 @@ final class TaskExecution {
   private void acceptFirst(TaskReport first, WorkerId worker) {
     report = first;
     stage.taskReported(first);
-    use(outputOf(first, worker));
+    use(addOutput(first, worker));
   }
 
-  private TaskOutput outputOf(TaskReport run, WorkerId worker) {
-    return new TaskOutput(run.task(), worker, assignment.interval(), run.output());
+  private TaskOutput addOutput(TaskReport run, WorkerId worker) {
+    everyOutput.add(new TaskOutput(run.task(), worker, assignment.interval(), run.output()));
+    return everyOutput.getLast();
   }
 }

@@ -58,6 +58,7 @@ final class TaskFaultHandler {
       case TaskFault.WorkerLost(WorkerId holder)
           when data.workers().wasAbsentSince(holder, batch.epoch()) -> {
         run.excuseLaunch();
+        run.gaveUpWaiting();
         run.awaitOn(worker);
       }
       case TaskFault.WorkerLost(WorkerId holder) -> {

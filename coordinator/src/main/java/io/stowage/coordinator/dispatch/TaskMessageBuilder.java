@@ -152,7 +152,8 @@ final class TaskMessageBuilder {
         run.assignment().partition(),
         sources,
         destinations.stream().map(this::withSilentWorkersLast).toList(),
-        external);
+        external,
+        run.isReported());
   }
 
   /** A placement remembers lists of all workers, which no single task should pay for. */

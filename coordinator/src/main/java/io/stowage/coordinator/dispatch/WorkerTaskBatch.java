@@ -1,5 +1,7 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.OptionalLong;
+import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.scheduler.Batch;
@@ -20,6 +22,7 @@ final class WorkerTaskBatch implements DispatchEvent {
   private final Map<Integer, TaskExecution> kept;
   private final long epoch;
   private final CompletableFuture<List<TaskOutcome>> outcomes;
+  private OptionalLong remindedAt = OptionalLong.empty();
 
   /**
    * The keys of {@code tasks} are the ids under which they were sent.
@@ -67,6 +70,35 @@ final class WorkerTaskBatch implements DispatchEvent {
   /** The same by id, in order. */
   Map<Integer, TaskExecution> tasksById() {
     return Collections.unmodifiableMap(kept);
+  }
+
+  /** The id by which its worker knows it. */
+  int firstTask() {
+    return sent.getFirst();
+  }
+
+  /** Whether one of its tasks may have to fetch that one's output. */
+  boolean reads(TaskExecution producer) {
+    int from = producer.stage().id();
+    return kept.values().stream()
+        .flatMap(run -> run.assignment().inputs().values().stream())
+        .anyMatch(
+            input ->
+                switch (input) {
+                  case AssignedInput.AllSenders(int id) -> id == from;
+                  case AssignedInput.SomeSenders(int id, List<Integer> outputs, boolean _) ->
+                      id == from && outputs.contains(producer.index());
+                  case AssignedInput.AlignedOutputs(int id, List<Integer> outputs) ->
+                      id == from && outputs.contains(producer.index());
+                  case AssignedInput _ -> false;
+                });
+  }
+
+  /** Whether so long has passed since this last returned true. */
+  boolean tryRemind(long now, long interval) {
+    boolean isDue = remindedAt.stream().allMatch(at -> now - at >= interval);
+    remindedAt = isDue ? OptionalLong.of(now) : remindedAt;
+    return isDue;
   }
 
   Optional<TaskExecution> remove(int id) {

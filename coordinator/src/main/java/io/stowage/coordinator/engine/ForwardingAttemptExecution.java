@@ -1,5 +1,6 @@
 package io.stowage.coordinator.engine;
 
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskOutput;
@@ -92,8 +93,8 @@ public abstract class ForwardingAttemptExecution implements AttemptExecution {
   }
 
   @Override
-  public void stopFetching(WorkerId worker, List<Integer> tasks) {
-    execution.stopFetching(worker, tasks);
+  public void redirect(WorkerId worker, Redirection news) {
+    execution.redirect(worker, news);
   }
 
   @Override

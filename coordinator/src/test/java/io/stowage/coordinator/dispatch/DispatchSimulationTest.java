@@ -26,7 +26,22 @@ final class DispatchSimulationTest {
   }
 
   @Test
-  void norAmongWorkersWhoseSpeedsAndQueuesChange() {
+  void noReaderGivesUpForASendersFault() {
+    for (int seed = 0; seed < SEEDS; seed++) {
+      var random = new SplittableRandom(seed);
+      var fleet =
+          new SimulatedFleet(random.nextInt(5, 13), random.nextLong(SECOND / 5, 2 * SECOND));
+      fleet.patience = 3 * SECOND;
+      injectFaults(fleet, random, random.nextLong(2 * SECOND, 20 * SECOND), 30);
+      assertThatCode(() -> fleet.runJob(random.nextInt(2, 5), random.nextInt(1, 40)))
+          .as("seed %d", seed)
+          .doesNotThrowAnyException();
+      assertThat(fleet.failedFetches).as("seed %d", seed).isZero();
+    }
+  }
+
+  @Test
+  void noFinishedTaskIsRunAgainAmongWorkersWhoseSpeedsAndQueuesChange() {
     for (int seed = 0; seed < SEEDS; seed++) {
       var random = new SplittableRandom(seed);
       var fleet =

@@ -2,6 +2,12 @@ package io.stowage.coordinator.dispatch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
+import java.util.LinkedHashSet;
+import org.jspecify.annotations.Nullable;
+import java.util.Comparator;
+import java.util.HashMap;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
@@ -64,6 +70,8 @@ final class SimulatedFleet implements DispatchClock {
   private static final long LAG = SECOND / 2;
 
   private static final long RECEIVERS_PATIENCE = 3 * SECOND / 2;
+  private static final long LIFE_OF_NEWS = 10 * SECOND;
+  private static final int FIRST_FORWARDER = 1 << 21;
   private static final long LONGEST_JOB = 3600 * SECOND;
   private static final long NEVER = Long.MAX_VALUE / 2;
   private static final DataSize OUTPUT = new DataSize(10, 100);
@@ -83,7 +91,24 @@ final class SimulatedFleet implements DispatchClock {
       List<Task> tasks,
       List<TaskOutcome> outcomes,
       Set<Integer> surrendered,
+      Fetching fetching,
       CompletableFuture<List<TaskOutcome>> answer) {}
+
+  /** What a batch has been told of its senders. */
+  private static final class Fetching {
+    final Map<Integer, Redirection.Move> moves = new HashMap<>();
+    final Map<WorkerId, Long> knownAbsentAt = new HashMap<>();
+
+    /** When each output was first found to be gone. */
+    final Map<Integer, Long> missedAt = new HashMap<>();
+
+    TaskOutput placeOf(TaskOutput output) {
+      Redirection.Move move = moves.get(output.task());
+      return move == null
+          ? output
+          : placeOf(new TaskOutput(move.to(), move.worker(), output.interval(), output.measure()));
+    }
+  }
 
   /** A worker, through all its processes. */
   final class Node {
@@ -98,7 +123,10 @@ final class SimulatedFleet implements DispatchClock {
     private long silentAt = NEVER;
     private long lastSilent = -NEVER;
     private long cordonedAt = NEVER;
+    private WorkerActivity heartbeat = WorkerActivity.NONE;
+    private long heartbeatAt;
     private long computed;
+    private @Nullable Batch started;
 
     /** It computes at one part in so many of the usual speed, as its heartbeats say. */
     int slowness = 1;
@@ -168,18 +196,18 @@ final class SimulatedFleet implements DispatchClock {
     private void step() {
       lastLagging = isLagging() ? now : lastLagging;
       lastSilent = now >= silentAt ? now : lastSilent;
-      if (batches.stream().limit(1).anyMatch(batch -> batch.answer().isDone())) {
+      if (started != null && started.answer().isDone()) {
         computed = 0;
+        started = null;
       }
       batches.removeIf(batch -> batch.answer().isDone());
       if (!isUp) {
         batches.forEach(
             batch -> batch.answer().complete(Collections.nCopies(batch.tasks().size(), lost(id))));
       } else if (pausedAt == NEVER && !batches.isEmpty()) {
-        // A task that waits for a slow sender leaves the core to others.
-        batches.stream()
-            .filter(batch -> !waitsForSlowSender(batch))
-            .findFirst()
+        // A task that waits for a sender leaves the core to others.
+        Optional.ofNullable(started)
+            .or(() -> batches.stream().filter(it -> awaitedSenders(it).isEmpty()).findFirst())
             .ifPresent(this::work);
       }
     }
@@ -188,30 +216,70 @@ final class SimulatedFleet implements DispatchClock {
       return slowness >= 4;
     }
 
-    private boolean waitsForSlowSender(Batch batch) {
-      return batch.outcomes().isEmpty()
-          && sendersOf(batch.stage(), batch.tasks().getFirst()).stream()
-              .anyMatch(sender -> now - batch.sentAt() < node(sender.worker()).sendingTime);
+    private List<TaskOutput> senders(Batch batch) {
+      return Lists.transform(sendersOf(batch.stage(), batch.tasks().get(batch.outcomes().size())), batch.fetching()::placeOf);
+    }
+
+    private List<WorkerId> awaitedSenders(Batch batch) {
+      Set<WorkerId> awaited = new LinkedHashSet<>();
+      for (TaskOutput sender : senders(batch)) {
+        if (isSlow(sender, batch) || (isAbsent(sender) && isPatient(sender, batch))) {
+          awaited.add(sender.worker());
+        }
+      }
+      return List.copyOf(awaited);
+    }
+
+    private boolean isSlow(TaskOutput sender, Batch batch) {
+      return batch.outcomes().isEmpty() && now - batch.sentAt() < node(sender.worker()).sendingTime;
+    }
+
+    private boolean isAbsent(TaskOutput sender) {
+      Node holder = node(sender.worker());
+      return holder.pausedAt != NEVER || !holder.outputs.contains(sender.task());
+    }
+
+    private boolean isPatient(TaskOutput sender, Batch batch) {
+      Node holder = node(sender.worker());
+      Fetching fetching = batch.fetching();
+      return now - fetching.knownAbsentAt.getOrDefault(holder.id, -NEVER) < LIFE_OF_NEWS
+          || (holder.outputs.contains(sender.task())
+              ? now - holder.pausedAt < RECEIVERS_PATIENCE || now - Math.max(holder.pausedAt, batch.sentAt()) < patience
+              : now - fetching.missedAt.computeIfAbsent(sender.task(), _ -> now) < patience);
     }
 
     private WorkerActivity activity() {
+      if (heartbeatAt != now) {
+        heartbeatAt = now;
+        heartbeat = describeBatches();
+      }
+      return heartbeat;
+    }
+
+    private WorkerActivity describeBatches() {
       return new WorkerActivity(
           0,
           0,
           batches.stream()
-              .filter(this::waitsForSlowSender)
+              .filter(batch -> isUp && batch != started && !batch.answer().isDone())
+              .filter(batch -> !awaitedSenders(batch).isEmpty())
               .map(
                   batch ->
                       new WorkerActivity.StageProgress(
-                          1, batch.stage().id(), 0, 0, false, 0, batch.tasks().size()))
+                          1, batch.stage().id(), 0, 0, false, 0, batch.tasks().size(), awaitedSenders(batch)))
               .toList(),
           0);
     }
 
-    private void stopFetching(List<Integer> tasks) {
+    private void redirect(Redirection news) {
       for (Batch batch : batches) {
-        if (tasks.contains(batch.tasks().getFirst().id()) && waitsForSlowSender(batch)) {
-          batch.answer().complete(Collections.nCopies(batch.tasks().size(), SURRENDERED));
+        if (batch.tasks().getFirst().id() == news.firstTask()) {
+          for (Redirection.Move move : news.moves()) {
+            assertThat(shares.get(move.to())).isEqualTo(shares.get(move.from()));
+            batch.fetching().moves.put(move.from(), move);
+            batch.fetching().moves.remove(move.to());
+          }
+          news.absentSenders().forEach(sender -> batch.fetching().knownAbsentAt.put(sender, now));
         }
       }
     }
@@ -222,21 +290,14 @@ final class SimulatedFleet implements DispatchClock {
         finish(batch, SURRENDERED);
         return;
       }
-      for (TaskOutput sender : sendersOf(batch.stage(), task)) {
-        Node holder = node(sender.worker());
-        if (computed > 0) {
-          break;
-        }
-        if (!holder.outputs.contains(sender.task())
-            || unreached.contains(holder)
-            || now - holder.pausedAt >= RECEIVERS_PATIENCE) {
-          finish(batch, lost(holder.id));
-          return;
-        }
-        if (holder.pausedAt != NEVER) {
+      for (TaskOutput sender : batch == started ? List.<TaskOutput>of() : senders(batch)) {
+        if (isAbsent(sender) || unreached.contains(node(sender.worker()))) {
+          failedFetches++;
+          finish(batch, lost(sender.worker()));
           return;
         }
       }
+      started = batch;
       computed += STEP / slowness;
       if (computed >= taskTime) {
         outputs.add(task.id());
@@ -265,6 +326,7 @@ final class SimulatedFleet implements DispatchClock {
 
     private void finish(Batch batch, TaskOutcome outcome) {
       computed = 0;
+      started = null;
       batch.outcomes().add(outcome);
       if (batch.outcomes().size() == batch.tasks().size()) {
         for (int i = 0; i < batch.tasks().size(); i++) {
@@ -283,7 +345,16 @@ final class SimulatedFleet implements DispatchClock {
   /** Whether workers give up tasks that they have not started. */
   boolean surrenders;
 
+  /** How long a reader waits for an absent sender without news. Long tasks wait longer. */
+  long patience;
+
+  int failedFetches;
+
   private final long taskTime;
+
+  /** By the ids under which they were sent. Those of forwarders are their originals'. */
+  private final Map<Integer, Share> shares = new HashMap<>();
+
   private final TreeMap<Long, List<Runnable>> agenda = new TreeMap<>();
   private ClusterTopology topology;
   private long now;
@@ -369,10 +440,11 @@ final class SimulatedFleet implements DispatchClock {
           .map(holder -> holder.id)
           .as("the workers that answer, and had the output of %s when it was run again", share)
           .isEmpty();
+      shares.put(task.id(), stage.id() < FIRST_FORWARDER ? share : shares.get(sendersOf(stage, task).getFirst().task()));
       launches.add(new Launch(share, node.id, now));
     }
     var batch =
-        new Batch(stage, now, tasks, new ArrayList<>(), new HashSet<>(), new CompletableFuture<>());
+        new Batch(stage, now, tasks, new ArrayList<>(), new HashSet<>(), new Fetching(), new CompletableFuture<>());
     node.batches.add(batch);
     return batch.answer();
   }
@@ -403,8 +475,8 @@ final class SimulatedFleet implements DispatchClock {
                           ? node((WorkerId) arguments[0])
                               .surrender((List<Integer>) arguments[1], (int) arguments[2])
                           : SurrenderedTasks.NONE);
-              case "stopFetching" -> {
-                node((WorkerId) arguments[0]).stopFetching((List<Integer>) arguments[1]);
+              case "redirect" -> {
+                node((WorkerId) arguments[0]).redirect((Redirection) arguments[1]);
                 yield null;
               }
               case "ping" -> node((WorkerId) arguments[0]).ping();
@@ -428,7 +500,7 @@ final class SimulatedFleet implements DispatchClock {
   }
 
   private Node node(WorkerId id) {
-    return nodes.get(Integer.parseInt(id.name().substring(1)));
+    return nodes.get(Integer.parseInt(id.name(), 1, id.name().length(), 10));
   }
 
   private ClusterTopology describe(long version) {

@@ -15,6 +15,7 @@ import java.util.Optional;
  *     none of whose leaves is named here is not this task's to compute.
  * @param destinations where the rows of a stage that writes a table go; otherwise none
  * @param externalOutput where they go instead, if the stage writes outside the cluster
+ * @param isRepeat whether it makes an output again, for which running tasks may be waiting
  */
 public record Task(
     int id,
@@ -22,7 +23,8 @@ public record Task(
     int partition,
     Map<Integer, TaskInput> sources,
     List<WriteDestination> destinations,
-    Optional<ExternalOutput> externalOutput) {
+    Optional<ExternalOutput> externalOutput,
+    boolean isRepeat) {
   public Task {
     sources = Map.copyOf(sources);
     destinations = List.copyOf(destinations);
@@ -35,5 +37,15 @@ public record Task(
       Map<Integer, TaskInput> sources,
       List<WriteDestination> destinations) {
     this(id, worker, partition, sources, destinations, Optional.empty());
+  }
+
+  public Task(
+      int id,
+      WorkerId worker,
+      int partition,
+      Map<Integer, TaskInput> sources,
+      List<WriteDestination> destinations,
+      Optional<ExternalOutput> externalOutput) {
+    this(id, worker, partition, sources, destinations, externalOutput, false);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.protocol.dispatch;
 
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Stage;
@@ -169,8 +170,8 @@ final class NativeAttemptExecution implements AttemptExecution {
   }
 
   @Override
-  public void stopFetching(WorkerId worker, List<Integer> tasks) {
-    var _ = workers.link(worker).stopFetching(attempt, tasks);
+  public void redirect(WorkerId worker, Redirection news) {
+    var _ = workers.link(worker).redirect(attempt, news);
   }
 
   @Override

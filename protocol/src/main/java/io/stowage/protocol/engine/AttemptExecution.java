@@ -58,8 +58,8 @@ public interface AttemptExecution extends AutoCloseable {
   /** As {@link io.stowage.protocol.link.WorkerApi#surrender}. A worker that fails gives nothing. */
   CompletableFuture<SurrenderedTasks> surrender(WorkerId worker, List<Integer> tasks, int atLeast);
 
-  /** As {@link io.stowage.protocol.link.WorkerApi#stopFetching}, without waiting. */
-  void stopFetching(WorkerId worker, List<Integer> tasks);
+  /** As {@link io.stowage.protocol.link.WorkerApi#redirect}, without waiting. */
+  void redirect(WorkerId worker, Redirection news);
 
   /** Stops a worker's tasks of an earlier attempt at this job, and lists those that had started. */
   CompletableFuture<List<StartedTasks>> stopOrphan(WorkerId worker, long former);

@@ -1,5 +1,6 @@
 package io.stowage.protocol.engine;
 
+import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Optional;
 
@@ -38,6 +39,7 @@ public record WorkerActivity(
    *     whether such tasks hold all the worker's cores
    * @param diskWaitMillis the sum of their waits for the disks, each counted once it has ended
    * @param fetchingTasks those whose input has not yet arrived
+   * @param awaitedSenders a few workers that have owed them rows for a while, the longest first
    */
   public record StageProgress(
       long attempt,
@@ -46,5 +48,6 @@ public record WorkerActivity(
       long scannedRows,
       boolean stalled,
       long diskWaitMillis,
-      int fetchingTasks) {}
+      int fetchingTasks,
+      List<WorkerId> awaitedSenders) {}
 }

@@ -1,5 +1,6 @@
 package io.stowage.protocol.link;
 
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Stage;
@@ -100,12 +101,8 @@ public interface WorkerApi {
    */
   CompletableFuture<SurrenderedTasks> surrender(long attempt, List<Integer> tasks, int atLeast);
 
-  /**
-   * If the message with these tasks has nothing left but to wait for inputs, gives up the tasks
-   * that wait. Their outcomes will be {@link TaskFault.Surrendered}, and what they have downloaded
-   * is kept for their next run.
-   */
-  CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks);
+  /** Tells running tasks where their input is now. It may overtake the message that starts them. */
+  CompletableFuture<Void> redirect(long attempt, Redirection news);
 
   /**
    * Stops the tasks of an attempt that has lost its coordinator, and lists all that had started.

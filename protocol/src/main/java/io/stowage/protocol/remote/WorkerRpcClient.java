@@ -2,6 +2,8 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.protocol.wire.RedirectionCodec;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.table.DataFile;
@@ -202,8 +204,8 @@ record WorkerRpcClient(
   }
 
   @Override
-  public CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks) {
-    return tell(NOTICE, WorkerRpcMethods.STOP_FETCHING, taskIds(attempt, tasks));
+  public CompletableFuture<Void> redirect(long attempt, Redirection news) {
+    return tell(NOTICE, WorkerRpcMethods.REDIRECT, RedirectionCodec.encode(attempt, news, directory));
   }
 
   @Override

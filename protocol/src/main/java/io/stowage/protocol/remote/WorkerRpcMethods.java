@@ -42,8 +42,8 @@ final class WorkerRpcMethods {
       method("release", WorkerProto.TaskIds.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.TaskIds, Nothing> RETIRE =
       method("retire", WorkerProto.TaskIds.parser(), Nothing.parser());
-  static final RpcMethod<WorkerProto.TaskIds, Nothing> STOP_FETCHING =
-      method("stop fetching", WorkerProto.TaskIds.parser(), Nothing.parser());
+  static final RpcMethod<WorkerProto.Redirection, Nothing> REDIRECT =
+      method("redirect", WorkerProto.Redirection.parser(), Nothing.parser());
   static final RpcMethod<WorkerProto.SurrenderRequest, WorkerProto.SurrenderedTasks> SURRENDER =
       method(
           "surrender",

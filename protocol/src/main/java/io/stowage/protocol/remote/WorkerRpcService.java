@@ -2,6 +2,7 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.protocol.wire.RedirectionCodec;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.table.Field;
@@ -116,8 +117,7 @@ public final class WorkerRpcService {
             it -> worker.retire(it.getAttempt(), it.getTasksList()),
             nothing)
         .starts(
-            WorkerRpcMethods.STOP_FETCHING,
-            it -> worker.stopFetching(it.getAttempt(), it.getTasksList()),
+            WorkerRpcMethods.REDIRECT, this::redirect,
             nothing)
         .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }
@@ -166,6 +166,11 @@ public final class WorkerRpcService {
     var outcome = WorkerProto.CopyOutcome.newBuilder();
     fault.map(TaskOutcomeCodec::encode).ifPresent(outcome::setFault);
     return outcome.build();
+  }
+
+  private CompletableFuture<Void> redirect(WorkerProto.Redirection news) {
+    news.getMovesList().forEach(move -> peers.learn(move.getWorker()));
+    return worker.redirect(news.getAttempt(), RedirectionCodec.decode(news));
   }
 
   private CompletableFuture<Void> reach(WorkerProto.Peers others) {

@@ -28,7 +28,8 @@ public final class ActivityMessageCodec {
           .setScannedRows(stage.scannedRows())
           .setStalled(stage.stalled())
           .setDiskWaitMillis(stage.diskWaitMillis())
-          .setFetchingTasks(stage.fetchingTasks());
+          .setFetchingTasks(stage.fetchingTasks())
+.addAllAwaitedSenders(stage.awaitedSenders().stream().map(WorkerId::name).toList());
     }
     return message.build();
   }
@@ -47,7 +48,7 @@ public final class ActivityMessageCodec {
                         it.getScannedRows(),
                         it.getStalled(),
                         it.getDiskWaitMillis(),
-                        it.getFetchingTasks()))
+                        it.getFetchingTasks(), it.getAwaitedSendersList().stream().map(WorkerId::new).toList()))
             .toList(),
         message.getProcess(),
         message.getSpareDiskBytes(),

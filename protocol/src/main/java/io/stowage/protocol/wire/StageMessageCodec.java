@@ -141,6 +141,7 @@ public final class StageMessageCodec {
               .setId(task.id())
               .setWorker(workers.of(task.worker()))
               .setPartition(task.partition())
+              .setRepeat(task.isRepeat())
               .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
               .addAllDestinations(each(task.destinations(), to -> encode(to, workers)));
       task.externalOutput().map(ExternalMessageCodec::encode).ifPresent(sent::setExternalOutput);
@@ -160,7 +161,7 @@ public final class StageMessageCodec {
                 eachValue(task.getSourcesMap(), source -> decode(source, workers)),
                 each(task.getDestinationsList(), to -> decode(to, workers)),
                 given(task.hasExternalOutput(), task.getExternalOutput())
-                    .map(ExternalMessageCodec::decode)));
+                    .map(ExternalMessageCodec::decode), task.getRepeat()));
   }
 
   public static StageProto.WorkerAddress encode(WorkerId worker, WorkerDirectory directory) {

@@ -1,5 +1,6 @@
 package io.stowage.worker.core;
 
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.TaskCheckpoint;
@@ -225,7 +226,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             SentBytesCounter.total(),
             runningStages.stream()
                 .map(stage -> stage.progress(stalls))
-                .sorted(Comparator.comparing(stage -> !stage.stalled()))
+                .sorted(Comparator.comparing(stage -> !stage.stalled() && stage.awaitedSenders().isEmpty()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
                 .toList(),
             process,
@@ -444,12 +445,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Void> stopFetching(long attempt, List<Integer> tasks) {
-    return answerNow(
-        () ->
-            runningStages.stream()
-                .filter(stage -> stage.has(attempt, tasks))
-                .forEach(WorkerStageExecution::stopFetching));
+  public CompletableFuture<Void> redirect(long attempt, Redirection news) {
+    return answerNow(() -> attempts.join(attempt).senderCalls(news.firstTask()).redirect(news));
   }
 
   @Override

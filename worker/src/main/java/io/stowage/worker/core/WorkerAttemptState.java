@@ -1,5 +1,6 @@
 package io.stowage.worker.core;
 
+import io.stowage.worker.exchange.SenderCalls;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
@@ -46,6 +47,8 @@ final class WorkerAttemptState implements CloseableResource {
   private final TaskOutputStore outputs;
   private final LocalDataFileStore store;
   private final PartialDownloadCache interrupted = new PartialDownloadCache();
+  private final Map<Integer, SenderCalls> callsByFirstTask = new ConcurrentHashMap<>();
+  private final Map<Integer, JobShare> sharesOfRepeats = new ConcurrentHashMap<>();
   private final PendingFutures runs = new PendingFutures();
   private final List<FileId> loaded = new ArrayList<>();
   private volatile Instant lastRenewed;
@@ -98,6 +101,28 @@ final class WorkerAttemptState implements CloseableResource {
               scheduling,
               unreportedCpuNanos::addAndGet);
         });
+  }
+
+  /** Repeats do not queue behind the attempt's other tasks, which may be waiting for their rows. */
+  JobShare shareOfRepeats(Stage stage) {
+    return sharesOfRepeats.computeIfAbsent(
+        stage.id(),
+        _ ->
+            new JobShare(
+                stage.tempQuota().user(),
+                number,
+                true,
+                stage.scheduling(),
+                unreportedCpuNanos::addAndGet));
+  }
+
+  /** The calls of the message that starts with this task, which need not have arrived yet. */
+  SenderCalls senderCalls(int firstTask) {
+    return callsByFirstTask.computeIfAbsent(firstTask, _ -> new SenderCalls(System::nanoTime));
+  }
+
+  void forgetSenderCalls(int firstTask) {
+    callsByFirstTask.remove(firstTask);
   }
 
   /** The attempt's view of the worker's pool. */

@@ -1,5 +1,6 @@
 package io.stowage.worker.core;
 
+import io.stowage.worker.exchange.SenderCalls;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
@@ -51,13 +52,13 @@ final class WorkerStageExecution {
   private final List<Task> tasks;
   private final TaskBatchRecord batch;
   private final CancellationToken cancellation = new CancellationToken();
+  private final SenderCalls senders;
   private final StageShuffleInputs inputs;
   private final StageTaskRunner runner;
   private final ReplicationBatcher replicationBatcher;
   private final AtomicInteger computedTasks = new AtomicInteger();
   private final Set<TaskCheckpoint> started = ConcurrentHashMap.newKeySet();
   private volatile @Nullable TaskFault jobError;
-  private volatile boolean hasStoppedFetching;
 
   private record Run(TaskResult result, WritingTask writing) {}
 
@@ -81,6 +82,7 @@ final class WorkerStageExecution {
     this.stage = stage;
     this.tasks = tasks;
     this.batch = attempt.newBatch(stage);
+    this.senders = attempt.senderCalls(tasks.getFirst().id());
     this.inputs =
         new StageShuffleInputs(
             stage,
@@ -90,6 +92,7 @@ final class WorkerStageExecution {
                 services.workers(),
                 attempt.outputs(),
                 attempt.interrupted(),
+                senders,
                 services.space(),
                 services.transfers(),
                 cancellation,
@@ -103,7 +106,7 @@ final class WorkerStageExecution {
     JobShare share = attempt.shareOf(stage.tempQuota().user(), stage.scheduling());
     inputs.startDownloads();
     List<CompletableFuture<Computed>> computed =
-        tasks.stream().map(task -> start(task, share)).toList();
+        tasks.stream().map(task -> start(task, task.isRepeat() ? attempt.shareOfRepeats(stage) : share)).toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
             .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))
@@ -118,6 +121,7 @@ final class WorkerStageExecution {
             (_, _) -> {
               cancellation.cancel();
               inputs.stopDownloads();
+              attempt.forgetSenderCalls(tasks.getFirst().id());
             });
     return attempt.watch(result);
   }
@@ -161,14 +165,6 @@ final class WorkerStageExecution {
         given.stream().map(Task::id).toList(), given.stream().mapToLong(inputs::discard).sum());
   }
 
-  /** A task whose input has arrived may stream the rest, so none such may be unfinished. */
-  void stopFetching() {
-    if (fetchingTasks() + computedTasks.get() >= tasks.size()) {
-      hasStoppedFetching = true;
-      inputs.stopDownloads();
-    }
-  }
-
   WorkerActivity.StageProgress progress(TaskScheduler.Stalls stalls) {
     return new WorkerActivity.StageProgress(
         stage.attempt(),
@@ -177,7 +173,8 @@ final class WorkerStageExecution {
         runner.scannedRows(),
         stalls.affect(cancellation),
         started.stream().mapToLong(TaskCheckpoint::diskWaitNanos).sum() / 1_000_000,
-        fetchingTasks());
+        fetchingTasks(),
+        senders.awaitedSenders());
   }
 
   private int fetchingTasks() {
@@ -262,11 +259,6 @@ final class WorkerStageExecution {
    */
   private TaskOutcome failed(Throwable failure) {
     TaskFault fault = Objects.requireNonNullElseGet(jobError, () -> services.faultOf(failure));
-    if (hasStoppedFetching
-        && fault instanceof TaskFault.Declined stopped
-        && stopped.state() == SqlState.QUERY_CANCELED) {
-      return new TaskOutcome.Failed(new TaskFault.Surrendered());
-    }
     if (fault instanceof TaskFault.JobError) {
       jobError = fault;
       cancellation.cancel();

@@ -19,6 +19,7 @@ public record ExchangeContext(
     WorkerApiProvider workers,
     TaskOutputStore outputs,
     PartialDownloadCache interrupted,
+    SenderCalls senders,
     TaskOutputMemoryBudget space,
     TransferScheduler transfers,
     CancellationToken cancellation,

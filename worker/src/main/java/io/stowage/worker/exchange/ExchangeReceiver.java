@@ -144,12 +144,13 @@ final class ExchangeReceiver implements CloseableResource {
     return inputOf(task).arrival();
   }
 
-  TransferScheduler.Rank rank(Task task) {
-    return inputOf(task).rank();
+  /** What a running task fetches the rest of its input with. */
+  RunningFetch fetchOf(Task task, ShuffleDownloader downloader) {
+    return new RunningFetch(downloader, inputOf(task).buffer(), inputOf(task).rank());
   }
 
   ReceivedShufflePartition partition(Task task, ShufflePartitionRequest wanted) {
-    return inputOf(task).buffer().find(wanted).orElseThrow();
+    return inputOf(task).buffer().latest(wanted).orElseThrow();
   }
 
   List<ReceivedShufflePartition> partitions(Task task) {
@@ -173,7 +174,7 @@ final class ExchangeReceiver implements CloseableResource {
         own.stream()
             .mapToLong(shufflePartition -> shufflePartition.announced().measure().bytes())
             .sum();
-    long wire = own.stream().mapToLong(ReceivedShufflePartition::wireBytes).sum();
+    long wire = own.stream().mapToLong(ReceivedShufflePartition::wireBytes).sum() + inputOf(task).buffer().takeAbandonedBytes();
     long local =
         own.stream()
             .filter(ReceivedShufflePartition.Local.class::isInstance)
@@ -187,11 +188,7 @@ final class ExchangeReceiver implements CloseableResource {
     return exchange.isBroadcast()
         ? 0
         : partitions(task).stream()
-            .mapToLong(
-                it ->
-                    it instanceof ReceivedShufflePartition.Downloaded remote
-                        ? remote.fetchedBytes()
-                        : 0)
+            .mapToLong(ReceivedShufflePartition::fetchedBytes)
             .sum();
   }
 

@@ -40,6 +40,15 @@ sealed interface ReceivedShufflePartition {
   /** How many of its blocks are here. They are always the first ones. */
   int arrived();
 
+  default boolean isComplete() {
+    return arrived() == blocks();
+  }
+
+  /** What has crossed the network so far. */
+  default long fetchedBytes() {
+    return 0;
+  }
+
   /** The announced size of the blocks that are here as packed rows. */
   long packedBytes();
 
@@ -132,8 +141,8 @@ sealed interface ReceivedShufflePartition {
       Arrays.fill(wireSizes, arrived, wireSizes.length, 0);
     }
 
-    /** What has crossed the network so far. */
-    synchronized long fetchedBytes() {
+    @Override
+    public synchronized long fetchedBytes() {
       return queryBytes + Arrays.stream(wireSizes, 0, arrived).asLongStream().sum();
     }
 

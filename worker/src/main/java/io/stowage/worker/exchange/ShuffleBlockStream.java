@@ -1,5 +1,9 @@
 package io.stowage.worker.exchange;
 
+import java.util.concurrent.Future;
+import java.util.Collection;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.CloseableResource;
@@ -25,13 +29,16 @@ import org.jspecify.annotations.Nullable;
  * Gives a running task the blocks of some shuffle partitions. Those that did not fit in memory
  * before it started are fetched a little ahead of it and not kept, so a receiver never writes them
  * to disk. It fails if a partition has fewer or more rows than its holder announced.
+ *
+ * <p>If an output moves before any of its blocks has been given out, its partition is read from the
+ * new place, by a stream of its own.
  */
 final class ShuffleBlockStream implements CloseableResource {
   private static final int MOST_REQUESTS_AHEAD = 16;
 
   private final ShuffleBlockCodec codec;
-  private final ShuffleDownloader downloader;
-  private final TransferScheduler.Rank rank;
+  private final List<DataType> types;
+  private final RunningFetch fetch;
   private final TaskContext context;
   private final long aheadLimit;
   private final Deque<BlockRange> unplanned;
@@ -43,6 +50,7 @@ final class ShuffleBlockStream implements CloseableResource {
   private int requestsAhead;
   private int takenOfStep;
   private boolean isLastLocal;
+  private @Nullable ShuffleBlockStream ofMovedOutput;
 
   /** {@code fetched} is empty if the blocks are here already. */
   private record Step(BlockRange range, Optional<CompletableFuture<List<ByteBuffer>>> fetched) {}
@@ -51,20 +59,15 @@ final class ShuffleBlockStream implements CloseableResource {
   ShuffleBlockStream(
       List<DataType> types,
       List<BlockRange> ranges,
-      ShuffleDownloader downloader,
-      TransferScheduler.Rank rank,
+      RunningFetch fetch,
       TaskContext context,
       long aheadLimit) {
     this.codec = new ShuffleBlockCodec(types);
     this.unplanned = new ArrayDeque<>(ranges);
-    this.downloader = downloader;
+    this.types = types;
+    this.fetch = fetch;
     this.context = context;
-    this.rank = rank;
-    this.unrequestedBytes =
-        ranges.stream()
-            .filter(range -> range.to() > range.partition().arrived())
-            .mapToLong(BlockRange::bytes)
-            .sum();
+    this.unrequestedBytes = unrequestedBytes(ranges);
     this.aheadLimit = aheadLimit;
     this.memory = context.reserve();
   }
@@ -76,12 +79,75 @@ final class ShuffleBlockStream implements CloseableResource {
 
   /** The next block, which the caller must close; or null at the end. */
   @Nullable BlockRows next() {
-    context.checkCancelled();
-    planAhead();
-    Step step = ahead.peek();
-    if (step == null) {
-      return null;
+    while (true) {
+      context.checkCancelled();
+      if (ofMovedOutput != null) {
+        BlockRows rows = ofMovedOutput.next();
+        if (rows != null) {
+          isLastLocal = ofMovedOutput.isLastLocal;
+          return rows;
+        }
+        ofMovedOutput.close();
+        ofMovedOutput = null;
+      }
+      planAhead();
+      Step step = ahead.peek();
+      if (step == null) {
+        return null;
+      }
+      ReceivedShufflePartition partition = step.range().partition();
+      if (step.range().from() + takenOfStep > 0 || !movesInTime(partition)) {
+        return nextOf(step);
+      }
+      drop(partition);
+      List<BlockRange> anew = BlockRange.inOrder(List.of(fetch.atPresentPlace(partition)));
+      ofMovedOutput = new ShuffleBlockStream(types, anew, fetch, context, aheadLimit);
+      ofMovedOutput.decodeInto(arena);
     }
+  }
+
+  /**
+   * A task that has begun a partition depends on its sender. So it first waits for all the blocks,
+   * if they are on their way, or else for the next ones.
+   */
+  private boolean movesInTime(ReceivedShufflePartition partition) {
+    if (partition.isComplete()) {
+      return false;
+    }
+    List<Step> steps = ahead.stream().filter(it -> it.range().partition() == partition).toList();
+    boolean isWhole = steps.getLast().range().to() == partition.blocks();
+    CompletableFuture<?> needed =
+        FutureCombinators.allOrFirstFailure(
+            steps.stream()
+                .flatMap(it -> it.fetched().stream())
+                .limit(isWhole ? steps.size() : 1)
+                .toList());
+    SenderCalls senders = fetch.downloader().senders();
+    TaskOutput output = partition.request().output();
+    var _ = ShuffleDownloader.await(senders.endOrMove(output, needed));
+    return senders.hasMoved(output) && !(isWhole && needed.state() == Future.State.SUCCESS);
+  }
+
+  private void drop(ReceivedShufflePartition partition) {
+    for (Step step : ahead) {
+      if (step.range().partition() == partition && step.fetched().isPresent()) {
+        step.fetched().get().cancel(false);
+        count(step.range(), -1);
+      }
+    }
+    ahead.removeIf(step -> step.range().partition() == partition);
+    unplanned.removeIf(range -> range.partition() == partition);
+    unrequestedBytes = unrequestedBytes(unplanned);
+  }
+
+  private static long unrequestedBytes(Collection<BlockRange> ranges) {
+    return ranges.stream()
+        .filter(range -> range.to() > range.partition().arrived())
+        .mapToLong(BlockRange::bytes)
+        .sum();
+  }
+
+  private BlockRows nextOf(Step step) {
     ReceivedShufflePartition partition = step.range().partition();
     int number = step.range().from() + takenOfStep;
     BlockRows rows = open(step, number);
@@ -118,10 +184,10 @@ final class ShuffleBlockStream implements CloseableResource {
       if (range.from() < arrived) {
         ahead.add(new Step(new BlockRange(partition, range.from(), arrived), Optional.empty()));
       } else {
-        BlockRange head = range.head(Math.min(downloader.requestBytes(), aheadLimit / 2));
+        BlockRange head = range.head(Math.min(fetch.downloader().requestBytes(), aheadLimit / 2));
         unrequestedBytes -= head.bytes();
         long bytesLeft = head.bytes() + (isWaiting() ? unrequestedBytes / MOST_REQUESTS_AHEAD : 0);
-        ahead.add(new Step(head, Optional.of(downloader.stream(head, rank, bytesLeft))));
+        ahead.add(new Step(head, Optional.of(fetch.downloader().stream(head, fetch.rank(), bytesLeft))));
         count(head, 1);
       }
       int end = ahead.getLast().range().to();
@@ -163,6 +229,9 @@ final class ShuffleBlockStream implements CloseableResource {
 
   @Override
   public void close() {
+    if (ofMovedOutput != null) {
+      ofMovedOutput.close();
+    }
     ahead.forEach(step -> step.fetched().ifPresent(call -> call.cancel(false)));
     ahead.clear();
     unplanned.clear();

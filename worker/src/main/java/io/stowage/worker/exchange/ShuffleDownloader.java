@@ -43,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * of their links is left idle.
  *
  * <p>A large input is downloaded only as far as memory allows. Its task then {@linkplain #stream
- * streams} the rest.
+ * streams} the rest. If an output {@linkplain SenderCalls moves}, only its partition is begun again.
  */
 final class ShuffleDownloader {
   /**
@@ -57,7 +57,6 @@ final class ShuffleDownloader {
   private final long attempt;
   private final ExchangeContext exchangeContext;
   private final PendingFutures calls = new PendingFutures();
-  private final SilencePatience patience = new SilencePatience(System::nanoTime);
   private volatile boolean stopped;
 
   /**
@@ -88,7 +87,8 @@ final class ShuffleDownloader {
 
   void start(List<Download> downloads) {
     Map<Source, List<Download>> unopened = new LinkedHashMap<>();
-    for (Download download : downloads) {
+    for (Download asked : downloads) {
+      Download download = atPresentPlace(asked);
       ShufflePartitionRequest wanted = download.wanted();
       var _ = calls.add(download.arrival());
       Optional<ReceivedShufflePartition> known = download.buffer().find(wanted);
@@ -117,6 +117,23 @@ final class ShuffleDownloader {
     }
   }
 
+  SenderCalls senders() {
+    return exchangeContext.senders();
+  }
+
+  /** A partition that is here already is not fetched again. */
+  private Download atPresentPlace(Download asked) {
+    ShufflePartitionRequest place =
+        asked
+            .buffer()
+            .latest(asked.wanted())
+            .filter(ReceivedShufflePartition::isComplete)
+            .map(ReceivedShufflePartition::request)
+            .orElseGet(() -> asked.wanted().at(senders().placeOf(asked.wanted().output())));
+    asked.buffer().notePlace(asked.wanted(), place);
+    return new Download(place, asked.buffer(), asked.rank(), asked.extent(), asked.arrival());
+  }
+
   /** Has the holders describe these partitions, and fetches none of their blocks. */
   CompletableFuture<List<ReceivedShufflePartition>> describe(List<Download> later) {
     List<Download> openings =
@@ -133,7 +150,7 @@ final class ShuffleDownloader {
     start(openings);
     return FutureCombinators.allOrFirstFailure(openings.stream().map(Download::arrival).toList())
         .thenApply(
-            _ -> openings.stream().map(it -> it.buffer().find(it.wanted()).orElseThrow()).toList());
+            _ -> openings.stream().map(it -> it.buffer().latest(it.wanted()).orElseThrow()).toList());
   }
 
   /** Fails the downloads that have not finished, and cancels their calls. */
@@ -151,7 +168,7 @@ final class ShuffleDownloader {
             exchangeContext
                 .outputs()
                 .partitioned(wanted.output().task(), wanted.arrangement())
-                .copy(),
+                .thenApply(Optional::of),
         List.of(download),
         piece -> fetchRest(download, download.buffer().addLocal(wanted, piece)));
   }
@@ -174,12 +191,15 @@ final class ShuffleDownloader {
     follow(
         () -> {
           var portions =
-              patience.call(
-                  () ->
-                      exchangeContext
+              senders().callUnlessMoved(
+                  downloads.stream().map(each -> each.wanted().output()).toList(),
+                  onSend -> {
+                    onSend.run();
+                    return exchangeContext
                           .workers()
                           .link(first.output().worker())
-                          .open(openShuffleRequest));
+                          .open(openShuffleRequest);
+                  });
           var _ =
               portions.whenCompleteAsync(
                   (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
@@ -209,13 +229,14 @@ final class ShuffleDownloader {
     long reserved = mayStream ? next.bytes() : 0;
     follow(
         () -> {
-          var fetched = fetch(next, download.rank(), partition.bytesFrom(next.from()));
+          var fetched = senders().callUnlessMoved(List.of(partition.request().output()),
+              fetch(next, download.rank(), partition.bytesFrom(next.from())));
           var _ =
               fetched.whenComplete(
                   (blocks, _) ->
                       partition
                           .store()
-                          .unreserve(reserved - (blocks == null ? 0 : bytesOf(blocks))));
+                          .unreserve(reserved - (blocks == null ? 0 : bytesOf(blocks.orElse(List.of())))));
           return fetched;
         },
         List.of(download),
@@ -238,7 +259,7 @@ final class ShuffleDownloader {
   CompletableFuture<List<ByteBuffer>> stream(
       BlockRange range, TransferScheduler.Rank rank, long bytesLeft) {
     var partition = (ReceivedShufflePartition.Downloaded) range.partition();
-    CompletableFuture<List<ByteBuffer>> answer = call(() -> fetch(range, rank, bytesLeft));
+    CompletableFuture<List<ByteBuffer>> answer = call(() -> senders().call(partition.request().output(), fetch(range, rank, bytesLeft)));
     CompletableFuture<List<ByteBuffer>> result =
         blaming(partition.request().output(), answer)
             .thenApply(
@@ -288,7 +309,7 @@ final class ShuffleDownloader {
             () ->
                 partition instanceof ReceivedShufflePartition.Local
                     ? exchangeContext.outputs().fetch(message(range, Optional.of(query)))
-                    : fetch(range, Optional.of(query), turn));
+                    : senders().call(partition.request().output(), fetch(range, Optional.of(query), turn)));
     long asked =
         query.question() instanceof FingerprintQuery.RowsWith(ImmutableBytes list)
             ? list.size()
@@ -315,7 +336,7 @@ final class ShuffleDownloader {
     }
   }
 
-  private CompletableFuture<List<ByteBuffer>> fetch(
+  private Function<Runnable, CompletableFuture<List<ByteBuffer>>> fetch(
       BlockRange range, TransferScheduler.Rank rank, long bytesLeft) {
     return fetch(
         range,
@@ -323,16 +344,17 @@ final class ShuffleDownloader {
         new TransferScheduler.Request(rank, range.partition().holder(), range.bytes(), bytesLeft));
   }
 
-  private CompletableFuture<List<ByteBuffer>> fetch(
+  private Function<Runnable, CompletableFuture<List<ByteBuffer>>> fetch(
       BlockRange range, Optional<FingerprintQuery> query, TransferScheduler.Request turn) {
-    return patience.call(
-        () ->
-            exchangeContext
-                .transfers()
-                .download(
-                    turn,
-                    () ->
-                        exchangeContext.workers().link(turn.peer()).fetch(message(range, query))));
+    return onSend ->
+        exchangeContext
+            .transfers()
+            .download(
+                turn,
+                () -> {
+                  onSend.run();
+                  return exchangeContext.workers().link(turn.peer()).fetch(message(range, query));
+                });
   }
 
   private ShuffleBlockRange message(BlockRange range, Optional<FingerprintQuery> query) {
@@ -360,14 +382,14 @@ final class ShuffleDownloader {
 
   /**
    * Makes a call to the holder of some downloads and handles its answer. If the call fails, the
-   * holder is blamed. If handling it fails, as on a full disk, the failure is this worker's own.
+   * holder is blamed. If handling it fails, as on a full disk, the failure is this worker's own. Without an answer, an output has moved.
    */
   private <R> void follow(
-      Supplier<CompletableFuture<R>> call, List<Download> downloads, Consumer<R> onAnswer) {
+      Supplier<CompletableFuture<Optional<R>>> call, List<Download> downloads, Consumer<R> onAnswer) {
 
     var _ =
         blaming(downloads.getFirst().wanted().output(), call(call))
-            .thenAccept(onAnswer)
+            .thenAccept(answer -> answer.ifPresentOrElse(onAnswer, () -> start(downloads)))
             .exceptionally(failure -> failAll(downloads, failure));
   }
 

@@ -17,6 +17,11 @@ record ShufflePartitionRequest(TaskOutput output, ShuffleReadSpec arrangement, i
     return new ShufflePartitionId(output.task(), partition);
   }
 
+  /** The same partition, of another output with the same rows. */
+  ShufflePartitionRequest at(TaskOutput place) {
+    return new ShufflePartitionRequest(place, arrangement, partition);
+  }
+
   /** Estimates the size on the wire, as an even share of the task output. */
   long expectedBytes() {
     return output.measure().bytes() / arrangement.partitions() / SHRINKAGE;

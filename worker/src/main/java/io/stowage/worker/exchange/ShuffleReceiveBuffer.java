@@ -18,12 +18,44 @@ final class ShuffleReceiveBuffer implements CloseableResource {
   private final Map<ShufflePartitionRequest, ReceivedShufflePartition> shufflePartitions =
       new ConcurrentHashMap<>();
 
+  /** The partitions that have been given up for those of another output with the same rows. */
+  private final Map<ShufflePartitionRequest, ShufflePartitionRequest> moved =
+      new ConcurrentHashMap<>();
+
+  private long countedAbandonedBytes;
+
   ShuffleReceiveBuffer(TaskOutputMemoryBudget space) {
     store = new SpillableBlockStore(space);
   }
 
   Optional<ReceivedShufflePartition> find(ShufflePartitionRequest wanted) {
     return Optional.ofNullable(shufflePartitions.get(wanted));
+  }
+
+  /** What has last been opened in its place, or else the partition itself. */
+  Optional<ReceivedShufflePartition> latest(ShufflePartitionRequest wanted) {
+    return Optional.ofNullable(moved.get(wanted)).flatMap(this::latest).or(() -> find(wanted));
+  }
+
+  /** Says where a partition is read from now on, which may be its own place again. */
+  synchronized void notePlace(ShufflePartitionRequest wanted, ShufflePartitionRequest place) {
+    moved.remove(place);
+    if (!place.equals(wanted)) {
+      moved.put(wanted, place);
+    }
+  }
+
+  /** What has crossed the network of the partitions that were given up since the last call. */
+  synchronized long takeAbandonedBytes() {
+    long before = countedAbandonedBytes;
+    countedAbandonedBytes =
+        Math.max(
+            before,
+            moved.keySet().stream()
+                .flatMap(wanted -> find(wanted).stream())
+                .mapToLong(ReceivedShufflePartition::fetchedBytes)
+                .sum());
+    return countedAbandonedBytes - before;
   }
 
   ReceivedShufflePartition addLocal(ShufflePartitionRequest wanted, PartitionedTaskOutput piece) {
@@ -46,7 +78,7 @@ final class ShuffleReceiveBuffer implements CloseableResource {
   }
 
   boolean hasAllBlocks() {
-    return shufflePartitions.values().stream().allMatch(it -> it.arrived() == it.blocks());
+    return shufflePartitions.values().stream().allMatch(ReceivedShufflePartition::isComplete);
   }
 
   @Override

@@ -114,27 +114,29 @@ public final class StageShuffleInputs implements CloseableResource {
             context,
             scan,
             aligned,
-            receiver.rank(task),
+            receiver.fetchOf(task, downloader),
             receiver.exchange().keepsOrder() ? receiver.partitions(task).size() : 1);
       }
 
       @Override
       public List<BatchOperator> senders(TaskContext context, int node, MaterializedScan scan) {
         ExchangeReceiver receiver = receiver(node);
+        RunningFetch fetch = receiver.fetchOf(task, downloader);
         List<ReceivedShufflePartition> shufflePartitions =
             receiver.partitions(task).stream()
+                .map(fetch::atPresentPlace)
                 .filter(shufflePartition -> shufflePartition.announced().measure().rows() > 0)
                 .toList();
         Optional<FingerprintQuery> fingerprints = receiver.fingerprints(task);
         if (fingerprints.isPresent()) {
-          var everyRow = rows(context, scan, shufflePartitions, receiver.rank(task), 1);
+          var everyRow = rows(context, scan, shufflePartitions, fetch, 1);
           return List.of(
               new RepeatedKeysReadOperator(
                   everyRow,
                   shufflePartitions,
                   fingerprints.get(),
                   downloader,
-                  receiver.rank(task),
+                  fetch.rank(),
                   context));
         }
         return receiver.exchange().keepsOrder() && shufflePartitions.size() > 1
@@ -145,10 +147,10 @@ public final class StageShuffleInputs implements CloseableResource {
                             context,
                             scan,
                             List.of(shufflePartition),
-                            receiver.rank(task),
+                            fetch,
                             shufflePartitions.size()))
                 .toList()
-            : List.of(rows(context, scan, shufflePartitions, receiver.rank(task), 1));
+            : List.of(rows(context, scan, shufflePartitions, fetch, 1));
       }
     };
   }
@@ -180,7 +182,7 @@ public final class StageShuffleInputs implements CloseableResource {
       TaskContext context,
       MaterializedScan scan,
       List<ReceivedShufflePartition> partitions,
-      TransferScheduler.Rank rank,
+      RunningFetch fetch,
       int streams) {
     long largest = exchangeContext.space().largestItem();
     long bytes = partitions.stream().mapToLong(it -> it.request().expectedBytes()).sum();
@@ -194,7 +196,7 @@ public final class StageShuffleInputs implements CloseableResource {
     return new ShuffleReadOperator(
         scan.columns(),
         partitions,
-        () -> new ShuffleBlockStream(types, ranges, downloader, rank, context, ahead),
+        () -> new ShuffleBlockStream(types, ranges, fetch, context, ahead),
         context);
   }
 

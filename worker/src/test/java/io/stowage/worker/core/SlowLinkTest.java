@@ -159,28 +159,6 @@ class SlowLinkTest {
   }
 
   @Test
-  void aTaskThatIsToldToStopFetchingIsSurrenderedAndKeepsWhatItHas() throws InterruptedException {
-    Stage gather = gatherStage(stages.generate(ROWS, 3));
-    gather(gather, C).join();
-    long wholeLane = fetchedFrom(B).getAndSet(0);
-    var _ = close(C);
-    Task task = stages.task(A, 0, Map.of(0, TaskInput.Senders.OF_STAGE), List.of());
-    var waiting = stages.execution().run(gather, List.of(task));
-    while (fetchedFrom(B).get() < wholeLane / 2) {
-      Thread.sleep(1);
-    }
-    assertThat(worker(A).currentLoad().activity().stages())
-        .anyMatch(stage -> stage.fetchingTasks() == 1);
-
-    stages.execution().stopFetching(A, List.of(task.id()));
-
-    assertThat(waiting.join()).containsExactly(new TaskOutcome.Failed(new TaskFault.Surrendered()));
-    gates.clear();
-    assertThat(gather(gather).join().reports().getFirst().output().rows()).isEqualTo(ROWS);
-    assertThat(fetchedFrom(B).get()).isLessThan(wholeLane * 14 / 10);
-  }
-
-  @Test
   void aRepartitionBeyondMemoryFetchesAgainOnlyWhatItsTaskHadStreamed() {
     Scheme cuts = TestStageRunner.hash(2);
     Ran input = new TestStageRunner(engine, 7, List.of(B)).generate(4 * ROWS, 1);

@@ -47,7 +47,7 @@ A late task on a worker of normal speed is probably large, and its copy would ta
 ## Outputs on a slow sender
 Nothing tells how long a lagging worker will take to send its outputs, and sending is far cheaper than computing. So they are made again only once a reader has waited for as long as that would take.
 A heartbeat says which batches wait for their input, since on a busy worker some task always waits for some transfer. A silent sender's outputs are made again as soon as a reader is seen to wait.
-Cancelling the readers would race with their next run for what they had downloaded. Instead their worker is asked to stop fetching, and answers once it has put those rows aside.
+At first the readers were then asked to stop fetching, and were sent again. Now they [go on](moved-outputs.md).
 
 ## The cost of an event
 A stage keeps the set of its unreadable outputs, so a healthy task's inputs are checked in constant time. A task that misses an input waits at that stage, and its worker's other tasks stay where they were planned.

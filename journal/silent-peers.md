@@ -39,14 +39,13 @@ hears of that up to a second later. To do better, work must be hedged before any
 
 ## Giving up at once was wrong for long receivers
 On [200 machines](where-the-time-goes.md) at three times the target's rate, workers paused for 3 to 8 s to collect garbage. Each pause failed every receiver of every stage that still needed that sender: one job lost 930, 359 and 609 tasks
-in turn, most after half a minute of work, and the night counted 141 GB as repeated. A receiver cannot know whether a silence will end, so `SilencePatience` treats it as the choice between renting and buying: it waits for as long as it has worked so far,
-and at most 15 s. A small job still gives up at once. Its gain has not been measured by itself.
+in turn, most after half a minute of work, and the night counted 141 GB as repeated. A receiver cannot know whether a silence will end, so it treats that as the choice between renting and buying: it waits for as long as it has worked so far,
+and at most 15 s. A small job still gives up at once. That was not enough, and receivers are now [told where an output has moved](moved-outputs.md).
 
 ## What failed
 - The retry first used `CompletableFuture.delayedExecutor`, which the simulation cannot control, and 36 of 142 seeds failed. With `completeOnTimeout`, 300 of 300 pass.
 - The test of a paused sender first expected rows in their senders' order. A large input is interleaved, so it now compares them with an undisturbed run.
 
 ## Still open
-- A receiver's other downloads stop when its tasks fail, and go on only in their next run. A task that streams its input loses its progress.
 - Until the verdict arrives, requests to the silent peer keep their share of the window.
 - Spares are not chosen by rack. One of them is half the cluster away, since on 130 machines a rack's cut took both members and both neighbouring spares of one writer, whose tasks then ran again.

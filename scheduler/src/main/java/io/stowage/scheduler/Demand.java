@@ -1,6 +1,5 @@
 package io.stowage.scheduler;
 
-import java.util.HashSet;
 import io.stowage.scheduler.Facts.Input;
 import io.stowage.scheduler.TaskNode.Goal;
 import io.stowage.scheduler.TaskNode.Output;
@@ -8,6 +7,7 @@ import io.stowage.scheduler.TaskNode.State;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -21,8 +21,8 @@ import java.util.Set;
  * about to be sent finds the stage incomplete, and waits for it. The first of them opens the lost
  * task. When that has ended, the stage wakes its waiters. No other task is looked at.
  *
- * <p>Among 1,000 senders some are always silent, so those hold up no reader. It starts, fetches from
- * the others, and gets the rest from the sender or from its repeat, whichever is there first.
+ * <p>Among 1,000 senders some are always silent, so those hold up no reader. It starts, fetches
+ * from the others, and gets the rest from the sender or from its repeat, whichever is there first.
  */
 final class Demand<T> {
   /** What keeps a task from starting. */

@@ -1,16 +1,13 @@
 package io.stowage.scheduler;
 
-import io.stowage.scheduler.Facts.Input;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Finds second runs that are expected to deliver well before the first: of tasks that have started
@@ -94,7 +91,8 @@ final class Hedger<T> {
       }
     }
     for (List<TaskNode<T>> tasks : byPart.values()) {
-      long since = tasks.stream().mapToLong(it -> reader.awaited.getOrDefault(it, now)).min().orElse(now);
+      long since =
+          tasks.stream().mapToLong(it -> reader.awaited.getOrDefault(it, now)).min().orElse(now);
       hedges.addAll(spread(tasks, Optional.empty(), (double) (now - since), now));
     }
     return hedges;

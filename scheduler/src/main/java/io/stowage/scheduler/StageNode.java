@@ -55,6 +55,9 @@ public final class StageNode<T> {
     reported += task.output == TaskNode.Output.NONE ? 1 : 0;
     task.output = output;
     var _ = output.isReadable() ? unreadable.remove(task) : unreadable.add(task);
-    var _ = output.isReadable() || output == TaskNode.Output.SILENT ? missing.remove(task) : missing.add(task);
+    var _ =
+        output.isReadable() || output == TaskNode.Output.SILENT
+            ? missing.remove(task)
+            : missing.add(task);
   }
 }

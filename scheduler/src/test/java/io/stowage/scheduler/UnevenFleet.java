@@ -1,7 +1,5 @@
 package io.stowage.scheduler;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.stowage.model.table.WorkerId;
 import io.stowage.scheduler.TaskNode.Goal;
 import io.stowage.scheduler.TaskNode.Output;
@@ -10,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -267,7 +267,8 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
         scheduler.outputChanged(taskOf(split), Output.READABLE);
       }
     }
-    if (onSlowSenders.removeIf(it -> it.output != null && it.output.sendingTime == 0) && onSlowSenders.isEmpty()) {
+    if (onSlowSenders.removeIf(it -> it.output != null && it.output.sendingTime == 0)
+        && onSlowSenders.isEmpty()) {
       sent.values().forEach(reader -> reader.fetchedAt = Math.min(reader.fetchedAt, now + ONE_WAY));
       nodes.forEach(reader -> after(ONE_WAY, reader::work));
     }

@@ -1,6 +1,5 @@
 package io.stowage.bench.controlplane;
 
-import io.stowage.protocol.engine.Redirection;
 import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -14,6 +13,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataSize;
 import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;

@@ -53,7 +53,8 @@ final class DispatchFacts implements Facts<TaskExecution> {
 
   @Override
   public List<Input<TaskExecution>> inputsOf(TaskExecution run) {
-    boolean mayWait = !run.stage().onlyForwards() && !run.hasGivenUpWaiting() && data.links().isEmpty();
+    boolean mayWait =
+        !run.stage().onlyForwards() && !run.hasGivenUpWaiting() && data.links().isEmpty();
     List<Input<TaskExecution>> inputs = new ArrayList<>();
     for (AssignedInput input : run.assignment().inputs().values()) {
       switch (input) {
@@ -179,14 +180,18 @@ final class DispatchFacts implements Facts<TaskExecution> {
         isStalled |=
             progress.stalled()
                 || (progress.computedTasks() == batch.size() && !load.networkMayDelay(worker));
-        isHeldUp |= progress.awaitedSenders().stream().anyMatch(it -> !data.answers(it) || data.isLagging(it));
+        isHeldUp |=
+            progress.awaitedSenders().stream()
+                .anyMatch(it -> !data.answers(it) || data.isLagging(it));
         isFetching |= progress.fetchingTasks() > 0;
         hasWork |= progress.computedTasks() + progress.fetchingTasks() < batch.size();
         diskWaitMillis += progress.stalled() ? 0 : progress.diskWaitMillis();
       }
     }
     return new Observation(
-        isHeldUp || (isFetching && !hasWork) ? Activity.WAITING : activityOf(batch, hasWork, isStalled),
+        isHeldUp || (isFetching && !hasWork)
+            ? Activity.WAITING
+            : activityOf(batch, hasWork, isStalled),
         isStalled && !isHeldUp,
         TimeUnit.MILLISECONDS.toNanos(diskWaitMillis));
   }

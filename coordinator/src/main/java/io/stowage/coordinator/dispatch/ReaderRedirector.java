@@ -16,9 +16,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Keeps running tasks informed of where their input is, so that no fault of a sender makes them start
- * again. They are told at once when an output moves. In case that is lost, they are told again for as
- * long as their heartbeats name its former worker.
+ * Keeps running tasks informed of where their input is, so that no fault of a sender makes them
+ * start again. They are told at once when an output moves. In case that is lost, they are told
+ * again for as long as their heartbeats name its former worker.
  */
 final class ReaderRedirector {
   private static final long REMINDER_INTERVAL = Duration.ofSeconds(1).toNanos();
@@ -96,7 +96,9 @@ final class ReaderRedirector {
             place ->
                 run.everyOutput().stream()
                     .filter(former -> former.task() != place.task())
-                    .map(former -> new Redirection.Move(former.task(), place.task(), place.worker())));
+                    .map(
+                        former ->
+                            new Redirection.Move(former.task(), place.task(), place.worker())));
   }
 
   private void tell(WorkerTaskBatch reader, List<Redirection.Move> moves, List<WorkerId> absent) {

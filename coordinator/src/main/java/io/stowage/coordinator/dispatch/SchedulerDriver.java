@@ -422,7 +422,8 @@ final class SchedulerDriver {
       }
     }
     reportChanges();
-    running.forEach((batch, call) -> scheduler.awaits(batch, redirector.follow(call, now()), now()));
+    running.forEach(
+        (batch, call) -> scheduler.awaits(batch, redirector.follow(call, now()), now()));
   }
 
   private long noteSilence(WorkerId worker) {

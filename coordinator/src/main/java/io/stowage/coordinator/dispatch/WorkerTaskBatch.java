@@ -1,6 +1,5 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.OptionalLong;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
@@ -10,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.engine;
 
-import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskOutput;
@@ -12,6 +11,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;

@@ -298,7 +298,8 @@ final class TaskRecoveryTest {
           }
           hung.add(tasks.getFirst().worker());
           var progress =
-              new WorkerActivity.StageProgress(stage.attempt(), stage.id(), 0, 0, true, 0, 0, List.of());
+              new WorkerActivity.StageProgress(
+                  stage.attempt(), stage.id(), 0, 0, true, 0, 0, List.of());
           var activity = new WorkerActivity(1, 0, List.of(progress), 0);
           fixture.load.report(
               tasks.getFirst().worker(),

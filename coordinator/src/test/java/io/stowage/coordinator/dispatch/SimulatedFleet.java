@@ -3,11 +3,6 @@ package io.stowage.coordinator.dispatch;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import java.util.LinkedHashSet;
-import org.jspecify.annotations.Nullable;
-import java.util.Comparator;
-import java.util.HashMap;
-import io.stowage.protocol.engine.Redirection;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
@@ -32,6 +27,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataSize;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ClusterLoad;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.SurrenderedTasks;
 import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
@@ -44,7 +40,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -54,6 +52,7 @@ import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Workers of one core that only let time pass, for a real dispatcher on one thread. It knows which
@@ -217,7 +216,9 @@ final class SimulatedFleet implements DispatchClock {
     }
 
     private List<TaskOutput> senders(Batch batch) {
-      return Lists.transform(sendersOf(batch.stage(), batch.tasks().get(batch.outcomes().size())), batch.fetching()::placeOf);
+      return Lists.transform(
+          sendersOf(batch.stage(), batch.tasks().get(batch.outcomes().size())),
+          batch.fetching()::placeOf);
     }
 
     private List<WorkerId> awaitedSenders(Batch batch) {
@@ -244,7 +245,8 @@ final class SimulatedFleet implements DispatchClock {
       Fetching fetching = batch.fetching();
       return now - fetching.knownAbsentAt.getOrDefault(holder.id, -NEVER) < LIFE_OF_NEWS
           || (holder.outputs.contains(sender.task())
-              ? now - holder.pausedAt < RECEIVERS_PATIENCE || now - Math.max(holder.pausedAt, batch.sentAt()) < patience
+              ? now - holder.pausedAt < RECEIVERS_PATIENCE
+                  || now - Math.max(holder.pausedAt, batch.sentAt()) < patience
               : now - fetching.missedAt.computeIfAbsent(sender.task(), _ -> now) < patience);
     }
 
@@ -266,7 +268,14 @@ final class SimulatedFleet implements DispatchClock {
               .map(
                   batch ->
                       new WorkerActivity.StageProgress(
-                          1, batch.stage().id(), 0, 0, false, 0, batch.tasks().size(), awaitedSenders(batch)))
+                          1,
+                          batch.stage().id(),
+                          0,
+                          0,
+                          false,
+                          0,
+                          batch.tasks().size(),
+                          awaitedSenders(batch)))
               .toList(),
           0);
     }
@@ -440,11 +449,22 @@ final class SimulatedFleet implements DispatchClock {
           .map(holder -> holder.id)
           .as("the workers that answer, and had the output of %s when it was run again", share)
           .isEmpty();
-      shares.put(task.id(), stage.id() < FIRST_FORWARDER ? share : shares.get(sendersOf(stage, task).getFirst().task()));
+      shares.put(
+          task.id(),
+          stage.id() < FIRST_FORWARDER
+              ? share
+              : shares.get(sendersOf(stage, task).getFirst().task()));
       launches.add(new Launch(share, node.id, now));
     }
     var batch =
-        new Batch(stage, now, tasks, new ArrayList<>(), new HashSet<>(), new Fetching(), new CompletableFuture<>());
+        new Batch(
+            stage,
+            now,
+            tasks,
+            new ArrayList<>(),
+            new HashSet<>(),
+            new Fetching(),
+            new CompletableFuture<>());
     node.batches.add(batch);
     return batch.answer();
   }

@@ -1,6 +1,5 @@
 package io.stowage.protocol.dispatch;
 
-import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Stage;
@@ -14,6 +13,7 @@ import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;

@@ -1,6 +1,5 @@
 package io.stowage.protocol.link;
 
-import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Stage;
@@ -11,6 +10,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;

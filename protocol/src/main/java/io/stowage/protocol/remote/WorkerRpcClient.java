@@ -2,8 +2,6 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
-import io.stowage.protocol.wire.RedirectionCodec;
-import io.stowage.protocol.engine.Redirection;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.table.DataFile;
@@ -11,6 +9,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;
@@ -32,6 +31,7 @@ import io.stowage.protocol.rpc.TrafficClass;
 import io.stowage.protocol.wire.ComputedCopyMessageCodec;
 import io.stowage.protocol.wire.FileMessageCodec;
 import io.stowage.protocol.wire.PlanProto;
+import io.stowage.protocol.wire.RedirectionCodec;
 import io.stowage.protocol.wire.ResultRowMessageCodec;
 import io.stowage.protocol.wire.ShuffleMessageCodec;
 import io.stowage.protocol.wire.StageMessageCodec;
@@ -205,7 +205,8 @@ record WorkerRpcClient(
 
   @Override
   public CompletableFuture<Void> redirect(long attempt, Redirection news) {
-    return tell(NOTICE, WorkerRpcMethods.REDIRECT, RedirectionCodec.encode(attempt, news, directory));
+    return tell(
+        NOTICE, WorkerRpcMethods.REDIRECT, RedirectionCodec.encode(attempt, news, directory));
   }
 
   @Override

@@ -2,7 +2,6 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
-import io.stowage.protocol.wire.RedirectionCodec;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.table.Field;
@@ -17,6 +16,7 @@ import io.stowage.protocol.version.VersionedMessageCodec;
 import io.stowage.protocol.wire.ComputedCopyMessageCodec;
 import io.stowage.protocol.wire.FileMessageCodec;
 import io.stowage.protocol.wire.PlanProto.Nothing;
+import io.stowage.protocol.wire.RedirectionCodec;
 import io.stowage.protocol.wire.ResultRowMessageCodec;
 import io.stowage.protocol.wire.ShuffleMessageCodec;
 import io.stowage.protocol.wire.StageMessageCodec;
@@ -116,9 +116,7 @@ public final class WorkerRpcService {
             WorkerRpcMethods.RETIRE,
             it -> worker.retire(it.getAttempt(), it.getTasksList()),
             nothing)
-        .starts(
-            WorkerRpcMethods.REDIRECT, this::redirect,
-            nothing)
+        .starts(WorkerRpcMethods.REDIRECT, this::redirect, nothing)
         .starts(WorkerRpcMethods.END, it -> worker.end(it.getAttempt()), nothing);
   }
 

@@ -29,7 +29,7 @@ public final class ActivityMessageCodec {
           .setStalled(stage.stalled())
           .setDiskWaitMillis(stage.diskWaitMillis())
           .setFetchingTasks(stage.fetchingTasks())
-.addAllAwaitedSenders(stage.awaitedSenders().stream().map(WorkerId::name).toList());
+          .addAllAwaitedSenders(stage.awaitedSenders().stream().map(WorkerId::name).toList());
     }
     return message.build();
   }
@@ -48,7 +48,8 @@ public final class ActivityMessageCodec {
                         it.getScannedRows(),
                         it.getStalled(),
                         it.getDiskWaitMillis(),
-                        it.getFetchingTasks(), it.getAwaitedSendersList().stream().map(WorkerId::new).toList()))
+                        it.getFetchingTasks(),
+                        it.getAwaitedSendersList().stream().map(WorkerId::new).toList()))
             .toList(),
         message.getProcess(),
         message.getSpareDiskBytes(),

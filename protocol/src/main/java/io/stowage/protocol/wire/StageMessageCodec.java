@@ -161,7 +161,8 @@ public final class StageMessageCodec {
                 eachValue(task.getSourcesMap(), source -> decode(source, workers)),
                 each(task.getDestinationsList(), to -> decode(to, workers)),
                 given(task.hasExternalOutput(), task.getExternalOutput())
-                    .map(ExternalMessageCodec::decode), task.getRepeat()));
+                    .map(ExternalMessageCodec::decode),
+                task.getRepeat()));
   }
 
   public static StageProto.WorkerAddress encode(WorkerId worker, WorkerDirectory directory) {

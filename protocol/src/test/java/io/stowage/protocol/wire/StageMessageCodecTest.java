@@ -98,7 +98,8 @@ class StageMessageCodecTest {
         task.partition(),
         sources,
         task.destinations(),
-        task.externalOutput());
+        task.externalOutput(),
+        task.isRepeat());
   }
 
   @Test

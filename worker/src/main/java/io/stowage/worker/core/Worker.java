@@ -1,6 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.protocol.engine.Redirection;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.TaskCheckpoint;
@@ -19,6 +18,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.engine.ResultRowFormat;
 import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.engine.SurrenderedTasks;
@@ -226,7 +226,9 @@ public final class Worker implements WorkerApi, AutoCloseable {
             SentBytesCounter.total(),
             runningStages.stream()
                 .map(stage -> stage.progress(stalls))
-                .sorted(Comparator.comparing(stage -> !stage.stalled() && stage.awaitedSenders().isEmpty()))
+                .sorted(
+                    Comparator.comparing(
+                        stage -> !stage.stalled() && stage.awaitedSenders().isEmpty()))
                 .limit(MOST_STAGES_IN_A_HEARTBEAT)
                 .toList(),
             process,

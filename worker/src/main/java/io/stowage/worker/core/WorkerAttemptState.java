@@ -1,6 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.worker.exchange.SenderCalls;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
@@ -17,6 +16,7 @@ import io.stowage.protocol.engine.StartedTasks;
 import io.stowage.protocol.link.PendingFutures;
 import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.exchange.PartialDownloadCache;
+import io.stowage.worker.exchange.SenderCalls;
 import io.stowage.worker.output.TaskOutputStore;
 import io.stowage.worker.scheduler.JobShare;
 import io.stowage.worker.scheduler.TaskScheduler;

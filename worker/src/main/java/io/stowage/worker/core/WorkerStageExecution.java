@@ -1,6 +1,5 @@
 package io.stowage.worker.core;
 
-import io.stowage.worker.exchange.SenderCalls;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
@@ -9,7 +8,6 @@ import io.stowage.execution.task.OperatorOutputObserver;
 import io.stowage.execution.task.StageTaskRunner;
 import io.stowage.execution.task.TaskInputOutput;
 import io.stowage.execution.task.TaskResult;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.stage.Stage;
@@ -21,6 +19,7 @@ import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.WorkerActivity;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.worker.exchange.ExchangeContext;
+import io.stowage.worker.exchange.SenderCalls;
 import io.stowage.worker.exchange.StageShuffleInputs;
 import io.stowage.worker.output.RowBuckets;
 import io.stowage.worker.output.TaskOutputBuffer;
@@ -106,7 +105,9 @@ final class WorkerStageExecution {
     JobShare share = attempt.shareOf(stage.tempQuota().user(), stage.scheduling());
     inputs.startDownloads();
     List<CompletableFuture<Computed>> computed =
-        tasks.stream().map(task -> start(task, task.isRepeat() ? attempt.shareOfRepeats(stage) : share)).toList();
+        tasks.stream()
+            .map(task -> start(task, task.isRepeat() ? attempt.shareOfRepeats(stage) : share))
+            .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
             .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))

@@ -174,7 +174,9 @@ final class ExchangeReceiver implements CloseableResource {
         own.stream()
             .mapToLong(shufflePartition -> shufflePartition.announced().measure().bytes())
             .sum();
-    long wire = own.stream().mapToLong(ReceivedShufflePartition::wireBytes).sum() + inputOf(task).buffer().takeAbandonedBytes();
+    long wire =
+        own.stream().mapToLong(ReceivedShufflePartition::wireBytes).sum()
+            + inputOf(task).buffer().takeAbandonedBytes();
     long local =
         own.stream()
             .filter(ReceivedShufflePartition.Local.class::isInstance)
@@ -187,9 +189,7 @@ final class ExchangeReceiver implements CloseableResource {
   long fetchedBytes(Task task) {
     return exchange.isBroadcast()
         ? 0
-        : partitions(task).stream()
-            .mapToLong(ReceivedShufflePartition::fetchedBytes)
-            .sum();
+        : partitions(task).stream().mapToLong(ReceivedShufflePartition::fetchedBytes).sum();
   }
 
   /** Frees the input of a task that has succeeded, unless another task reads it too. */

@@ -1,6 +1,5 @@
 package io.stowage.worker.exchange;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
@@ -13,22 +12,22 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 
 /**
  * The calls that the tasks of one message make to their senders. A sender that is slow, silent or
  * gone fails no task: heartbeats name it, the coordinator has its outputs made again, and a {@link
- * Redirection} says where they are. Meanwhile a failed call is tried again, and between its tries it
- * holds no part of the link.
+ * Redirection} says where they are. Meanwhile a failed call is tried again, and between its tries
+ * it holds no part of the link.
  *
- * <p>A call fails in the end if the coordinator does not know of its trouble, as when only this link
- * is broken. Giving up costs what the tasks have done so far, so they wait for about as long as that
- * took.
+ * <p>A call fails in the end if the coordinator does not know of its trouble, as when only this
+ * link is broken. Giving up costs what the tasks have done so far, so they wait for about as long
+ * as that took.
  */
 public final class SenderCalls {
   private static final long RETRY_MILLIS = 200;
@@ -108,8 +107,8 @@ public final class SenderCalls {
   }
 
   /**
-   * Calls the sender of some outputs. The result is empty if one of them moves first, and cancelling
-   * it cancels the call.
+   * Calls the sender of some outputs. The result is empty if one of them moves first, and
+   * cancelling it cancels the call.
    *
    * @param call runs what it is given when its turn on the link has come
    */

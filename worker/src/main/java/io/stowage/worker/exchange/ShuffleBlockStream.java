@@ -1,28 +1,27 @@
 package io.stowage.worker.exchange;
 
-import java.util.concurrent.Future;
-import java.util.Collection;
-import io.stowage.protocol.link.FutureCombinators;
-import io.stowage.model.stage.TaskOutput;
 import io.stowage.columns.vector.VectorArena;
 import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TaskFaultClassifier;
 import io.stowage.worker.output.BlockRows;
 import io.stowage.worker.output.ShuffleBlockCodec;
-import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -187,7 +186,8 @@ final class ShuffleBlockStream implements CloseableResource {
         BlockRange head = range.head(Math.min(fetch.downloader().requestBytes(), aheadLimit / 2));
         unrequestedBytes -= head.bytes();
         long bytesLeft = head.bytes() + (isWaiting() ? unrequestedBytes / MOST_REQUESTS_AHEAD : 0);
-        ahead.add(new Step(head, Optional.of(fetch.downloader().stream(head, fetch.rank(), bytesLeft))));
+        ahead.add(
+            new Step(head, Optional.of(fetch.downloader().stream(head, fetch.rank(), bytesLeft))));
         count(head, 1);
       }
       int end = ahead.getLast().range().to();

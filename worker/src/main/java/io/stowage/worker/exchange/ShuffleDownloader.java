@@ -43,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  * of their links is left idle.
  *
  * <p>A large input is downloaded only as far as memory allows. Its task then {@linkplain #stream
- * streams} the rest. If an output {@linkplain SenderCalls moves}, only its partition is begun again.
+ * streams} the rest. If an output {@linkplain SenderCalls moves}, only its partition is begun
+ * again.
  */
 final class ShuffleDownloader {
   /**
@@ -150,7 +151,10 @@ final class ShuffleDownloader {
     start(openings);
     return FutureCombinators.allOrFirstFailure(openings.stream().map(Download::arrival).toList())
         .thenApply(
-            _ -> openings.stream().map(it -> it.buffer().latest(it.wanted()).orElseThrow()).toList());
+            _ ->
+                openings.stream()
+                    .map(it -> it.buffer().latest(it.wanted()).orElseThrow())
+                    .toList());
   }
 
   /** Fails the downloads that have not finished, and cancels their calls. */
@@ -191,15 +195,16 @@ final class ShuffleDownloader {
     follow(
         () -> {
           var portions =
-              senders().callUnlessMoved(
-                  downloads.stream().map(each -> each.wanted().output()).toList(),
-                  onSend -> {
-                    onSend.run();
-                    return exchangeContext
-                          .workers()
-                          .link(first.output().worker())
-                          .open(openShuffleRequest);
-                  });
+              senders()
+                  .callUnlessMoved(
+                      downloads.stream().map(each -> each.wanted().output()).toList(),
+                      onSend -> {
+                        onSend.run();
+                        return exchangeContext
+                            .workers()
+                            .link(first.output().worker())
+                            .open(openShuffleRequest);
+                      });
           var _ =
               portions.whenCompleteAsync(
                   (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
@@ -229,14 +234,18 @@ final class ShuffleDownloader {
     long reserved = mayStream ? next.bytes() : 0;
     follow(
         () -> {
-          var fetched = senders().callUnlessMoved(List.of(partition.request().output()),
-              fetch(next, download.rank(), partition.bytesFrom(next.from())));
+          var fetched =
+              senders()
+                  .callUnlessMoved(
+                      List.of(partition.request().output()),
+                      fetch(next, download.rank(), partition.bytesFrom(next.from())));
           var _ =
               fetched.whenComplete(
                   (blocks, _) ->
                       partition
                           .store()
-                          .unreserve(reserved - (blocks == null ? 0 : bytesOf(blocks.orElse(List.of())))));
+                          .unreserve(
+                              reserved - (blocks == null ? 0 : bytesOf(blocks.orElse(List.of())))));
           return fetched;
         },
         List.of(download),
@@ -259,7 +268,8 @@ final class ShuffleDownloader {
   CompletableFuture<List<ByteBuffer>> stream(
       BlockRange range, TransferScheduler.Rank rank, long bytesLeft) {
     var partition = (ReceivedShufflePartition.Downloaded) range.partition();
-    CompletableFuture<List<ByteBuffer>> answer = call(() -> senders().call(partition.request().output(), fetch(range, rank, bytesLeft)));
+    CompletableFuture<List<ByteBuffer>> answer =
+        call(() -> senders().call(partition.request().output(), fetch(range, rank, bytesLeft)));
     CompletableFuture<List<ByteBuffer>> result =
         blaming(partition.request().output(), answer)
             .thenApply(
@@ -309,7 +319,9 @@ final class ShuffleDownloader {
             () ->
                 partition instanceof ReceivedShufflePartition.Local
                     ? exchangeContext.outputs().fetch(message(range, Optional.of(query)))
-                    : senders().call(partition.request().output(), fetch(range, Optional.of(query), turn)));
+                    : senders()
+                        .call(
+                            partition.request().output(), fetch(range, Optional.of(query), turn)));
     long asked =
         query.question() instanceof FingerprintQuery.RowsWith(ImmutableBytes list)
             ? list.size()
@@ -382,10 +394,13 @@ final class ShuffleDownloader {
 
   /**
    * Makes a call to the holder of some downloads and handles its answer. If the call fails, the
-   * holder is blamed. If handling it fails, as on a full disk, the failure is this worker's own. Without an answer, an output has moved.
+   * holder is blamed. If handling it fails, as on a full disk, the failure is this worker's own.
+   * Without an answer, an output has moved.
    */
   private <R> void follow(
-      Supplier<CompletableFuture<Optional<R>>> call, List<Download> downloads, Consumer<R> onAnswer) {
+      Supplier<CompletableFuture<Optional<R>>> call,
+      List<Download> downloads,
+      Consumer<R> onAnswer) {
 
     var _ =
         blaming(downloads.getFirst().wanted().output(), call(call))

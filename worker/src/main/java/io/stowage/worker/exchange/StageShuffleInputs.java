@@ -15,7 +15,6 @@ import io.stowage.protocol.link.FingerprintQuery;
 import io.stowage.protocol.link.FutureCombinators;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.worker.transfer.LinkUser;
-import io.stowage.worker.transfer.TransferScheduler;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -122,7 +122,8 @@ class MovedOutputsTest {
     Task task = receiver();
     repeat(senders, HEALTHY, task);
 
-    assertHasEachRowOnce(stages.execution().run(receiving(senders), List.of(task)).join().getFirst());
+    assertHasEachRowOnce(
+        stages.execution().run(receiving(senders), List.of(task)).join().getFirst());
     assertThat(stopped).isNotDone();
   }
 

@@ -11,7 +11,6 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.Stage;
-import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;

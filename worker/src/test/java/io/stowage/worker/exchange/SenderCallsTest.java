@@ -3,10 +3,10 @@ package io.stowage.worker.exchange;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.model.type.DataSize;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataSize;
 import io.stowage.protocol.engine.Redirection;
 import io.stowage.protocol.link.SilentWorkerException;
 import io.stowage.protocol.link.TaskFaultException;

@@ -1,0 +1,36 @@
+# Receivers follow an output that moves
+
+**Decision.** A sender's fault fails no receiver. The receiver names the sender in its heartbeats, and goes on with the others. The coordinator has that sender's outputs made again, and tells the running tasks where they are.
+
+## The problem
+On [200 machines](where-the-time-goes.md) two jobs had 55 of a night's 62 GB of repeats. One had 1,023 receivers of 256 outputs. They were lost 6,058 times, and their workers had no task for 43 s of the stage's 70. Its senders were repeated only 24 times.
+The stages' records and the code gave four causes, which fed each other.
+
+1. Every move of one output stopped all its readers, which were then sent again.
+2. No reader was sent while any sender was silent. Among 256 senders on a busy fleet, one nearly always is.
+3. A reader that fetched while it ran lost all its progress. While it waited it also looked stalled, and was hedged.
+4. A heartbeat said only that a task was fetching. So every output on a lagging worker was hedged, whether anybody waited for it or not.
+
+## The options
+| Option | Verdict |
+|---|---|
+| Fail, and keep the downloads for the next run | [The former design](silent-peers.md). It stays for faults that the coordinator does not know of. |
+| Wait longer for a silent sender | Built before this, and in that run. It does nothing for a slow or dead one, or for causes 1 and 2. |
+| Push each output to a second worker | Not built. It doubles the bytes of every healthy job. |
+| A call from the coordinator that the reader answers when it is in trouble | Not built. It would be a second quicker than a heartbeat, but costs a call for each message. |
+| **Heartbeats name senders, and the coordinator names new places** | Chosen. A healthy job sends nothing more. |
+
+A move is announced at once, and again for as long as a heartbeat names the former worker. So a lost or overtaken message costs a second, and no answer depends on it.
+
+## What a reader can keep
+A repeat has the same rows, but its blocks may differ, since they depend on its worker's memory. So a partition is always read from one output, from its first block.
+A task that has not started drops what it had of that one partition. A running one can turn only before it has used a block, so it first waits for all of that partition's blocks that are on their way.
+Splits keep most partitions within that window. A task that is inside a larger one waits for its sender, and fails if that is gone.
+To go on there, each block would need a hash of its rows, which every healthy job would pay for.
+
+## What failed
+- **A reader that waited while it ran kept its job's only place on its worker,** so a repeat that was sent there would never have started. We saw that in the code, and a test now covers it. Repeats have a queue of their own.
+- **Readers that were sent at once gave up and were sent again,** twenty times a second in the simulation, until they had no launches left. One that has given up now waits in the coordinator.
+
+## The checks
+`DispatchSimulationTest` requires that no reader gives up for a pause, a stop or a crash, and that no move leads to other rows. `MovedOutputsTest` stops a real sender at any call, and requires each row once and no other sender's block twice.

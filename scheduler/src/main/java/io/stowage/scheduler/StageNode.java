@@ -56,7 +56,7 @@ public final class StageNode<T> {
     task.output = output;
     var _ = output.isReadable() ? unreadable.remove(task) : unreadable.add(task);
     var _ =
-        output.isReadable() || output == TaskNode.Output.SILENT
+        (output.isReadable() || output == TaskNode.Output.SILENT)
             ? missing.remove(task)
             : missing.add(task);
   }

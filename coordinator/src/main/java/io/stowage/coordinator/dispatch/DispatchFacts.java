@@ -189,7 +189,7 @@ final class DispatchFacts implements Facts<TaskExecution> {
       }
     }
     return new Observation(
-        isHeldUp || (isFetching && !hasWork)
+        (isHeldUp || (isFetching && !hasWork))
             ? Activity.WAITING
             : activityOf(batch, hasWork, isStalled),
         isStalled && !isHeldUp,

@@ -211,6 +211,10 @@ final class SimulatedFleet implements DispatchClock {
       }
     }
 
+    private boolean hasStarted(Batch batch) {
+      return started != null && started.tasks().getFirst().id() == batch.tasks().getFirst().id();
+    }
+
     private boolean isLagging() {
       return slowness >= 4;
     }
@@ -245,8 +249,8 @@ final class SimulatedFleet implements DispatchClock {
       Fetching fetching = batch.fetching();
       return now - fetching.knownAbsentAt.getOrDefault(holder.id, -NEVER) < LIFE_OF_NEWS
           || (holder.outputs.contains(sender.task())
-              ? now - holder.pausedAt < RECEIVERS_PATIENCE
-                  || now - Math.max(holder.pausedAt, batch.sentAt()) < patience
+              ? (now - holder.pausedAt < RECEIVERS_PATIENCE
+                  || now - Math.max(holder.pausedAt, batch.sentAt()) < patience)
               : now - fetching.missedAt.computeIfAbsent(sender.task(), _ -> now) < patience);
     }
 
@@ -263,7 +267,7 @@ final class SimulatedFleet implements DispatchClock {
           0,
           0,
           batches.stream()
-              .filter(batch -> isUp && batch != started && !batch.answer().isDone())
+              .filter(batch -> isUp && !hasStarted(batch) && !batch.answer().isDone())
               .filter(batch -> !awaitedSenders(batch).isEmpty())
               .map(
                   batch ->
@@ -299,7 +303,7 @@ final class SimulatedFleet implements DispatchClock {
         finish(batch, SURRENDERED);
         return;
       }
-      for (TaskOutput sender : batch == started ? List.<TaskOutput>of() : senders(batch)) {
+      for (TaskOutput sender : hasStarted(batch) ? List.<TaskOutput>of() : senders(batch)) {
         if (isAbsent(sender) || unreached.contains(node(sender.worker()))) {
           failedFetches++;
           finish(batch, lost(sender.worker()));

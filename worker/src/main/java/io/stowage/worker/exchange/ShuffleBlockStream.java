@@ -113,7 +113,8 @@ final class ShuffleBlockStream implements CloseableResource {
     if (partition.isComplete()) {
       return false;
     }
-    List<Step> steps = ahead.stream().filter(it -> it.range().partition() == partition).toList();
+    List<Step> steps =
+        ahead.stream().filter(it -> it.range().partition().equals(partition)).toList();
     boolean isWhole = steps.getLast().range().to() == partition.blocks();
     CompletableFuture<?> needed =
         FutureCombinators.allOrFirstFailure(
@@ -129,13 +130,13 @@ final class ShuffleBlockStream implements CloseableResource {
 
   private void drop(ReceivedShufflePartition partition) {
     for (Step step : ahead) {
-      if (step.range().partition() == partition && step.fetched().isPresent()) {
+      if (step.range().partition().equals(partition) && step.fetched().isPresent()) {
         step.fetched().get().cancel(false);
         count(step.range(), -1);
       }
     }
-    ahead.removeIf(step -> step.range().partition() == partition);
-    unplanned.removeIf(range -> range.partition() == partition);
+    ahead.removeIf(step -> step.range().partition().equals(partition));
+    unplanned.removeIf(range -> range.partition().equals(partition));
     unrequestedBytes = unrequestedBytes(unplanned);
   }
 

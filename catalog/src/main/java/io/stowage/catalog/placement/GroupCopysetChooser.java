@@ -1,5 +1,6 @@
 package io.stowage.catalog.placement;
 
+import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -15,8 +16,7 @@ import java.util.stream.Stream;
  * Chooses the copysets of a co-location group, so that they share as few machines as can be found.
  * Every copy can then serve jobs with a core and a link of its own.
  *
- * <p>The choice depends only on the group and the topology, so coordinators that load tables side
- * by side agree. The points are random, so different groups get different workers, and when the
+ * <p>The choice depends only on its arguments, so coordinators that load tables side by side agree. The points are random, so different groups get different workers, and when the
  * ring doubles for new workers, half of each group's slices pass to the new copysets.
  */
 public final class GroupCopysetChooser {
@@ -31,6 +31,9 @@ public final class GroupCopysetChooser {
   private final Multiset<Object> memberships = HashMultiset.create();
 
   private final Multiset<Object> leaderships = HashMultiset.create();
+
+  /** How many copysets of other groups each machine is in. One that it leads counts twice. */
+  private final Multiset<String> neighbours = HashMultiset.create();
 
   private GroupCopysetChooser(ClusterTopology topology) {
     this.topology = topology;
@@ -50,6 +53,18 @@ public final class GroupCopysetChooser {
         : new ColocationGroup(group.id(), new GroupCopysetChooser(topology).points(group, width));
   }
 
+  /** Likewise, for a width that does not span the cluster, and on machines that few others have. */
+  public static ColocationGroup apartFrom(Collection<ColocationGroup> others, ClusterTopology topology, ColocationGroup group, int width) {
+    var chooser = new GroupCopysetChooser(topology);
+    for (ColocationGroup other : others) {
+      for (Copyset copyset : topology.placement().homesOf(other)) {
+        chooser.neighbours.add(chooser.machineOf(copyset.first()));
+        copyset.members().forEach(member -> chooser.neighbours.add(chooser.machineOf(member)));
+      }
+    }
+    return new ColocationGroup(group.id(), chooser.points(group, width));
+  }
+
   private List<Integer> points(ColocationGroup group, int width) {
     List<Integer> points = group.points();
     points.forEach(this::take);
@@ -65,10 +80,10 @@ public final class GroupCopysetChooser {
 
   private int choose(SplittableRandom random) {
     int best = 0;
-    int least = Integer.MAX_VALUE;
+    long least = Long.MAX_VALUE;
     for (int tried = 0; tried < MOST_CANDIDATES && least > 0; tried++) {
       int point = random.nextInt();
-      int overlap = overlap(point);
+      long overlap = ((long) overlap(point) << Integer.SIZE) + neighboursAt(point);
       if (overlap < least) {
         best = point;
         least = overlap;
@@ -85,6 +100,12 @@ public final class GroupCopysetChooser {
       overlap += count(memberships, member);
     }
     return overlap;
+  }
+
+  private int neighboursAt(int point) {
+    Copyset copyset = copysetAt(point);
+    return neighbours.count(machineOf(copyset.first()))
+        + copyset.members().stream().mapToInt(member -> neighbours.count(machineOf(member))).sum();
   }
 
   private void take(int point) {

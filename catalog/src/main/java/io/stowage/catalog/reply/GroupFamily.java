@@ -1,5 +1,6 @@
 package io.stowage.catalog.reply;
 
+import java.util.Optional;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.GroupCopysetChooser;
 import io.stowage.model.layout.ColocationGroup;
@@ -18,8 +19,17 @@ import java.util.stream.Stream;
  * @param versions the values of it that tables have now, perhaps none. For a table that exists,
  *     those of the schema's owner stand in if there are none.
  * @param largestBytes the size of the largest of those tables
+ * @param site the copysets that the catalog has set aside for it. Its widths are made from those.
  */
-public record GroupFamily(long id, List<ColocationGroup> versions, long largestBytes) {
+public record GroupFamily(long id, List<ColocationGroup> versions, long largestBytes, Optional<ColocationGroup> site) {
+  public GroupFamily(long id, List<ColocationGroup> versions, long largestBytes) {
+    this(id, versions, largestBytes, Optional.empty());
+  }
+
+  public GroupFamily at(Optional<ColocationGroup> other) {
+    return new GroupFamily(id, versions, largestBytes, other);
+  }
+
   /** Never 0, which is the id of {@link ColocationGroup#CLUSTER}. */
   public static long idOf(String owner, String table) {
     return KeyHash.of(List.of(new Value.Text(owner), new Value.Text(ObjectNames.schemaOf(table))))
@@ -31,7 +41,7 @@ public record GroupFamily(long id, List<ColocationGroup> versions, long largestB
     return new GroupFamily(
         id,
         Stream.concat(versions.stream(), Stream.of(group)).distinct().toList(),
-        Math.max(largestBytes, bytes));
+        Math.max(largestBytes, bytes), site);
   }
 
   /** Where a new table of this size belongs. */
@@ -45,8 +55,9 @@ public record GroupFamily(long id, List<ColocationGroup> versions, long largestB
         .map(
             group ->
                 widths.widensGroup(widthOf.applyAsInt(group), (double) bytes, (double) largestBytes)
-                    ? GroupCopysetChooser.resized(topology, group, wanted)
+                    ? GroupCopysetChooser.resized(topology, site.filter(it -> it.refines(group)).orElse(group), wanted)
                     : group)
+        .or(() -> site.map(it -> GroupCopysetChooser.resized(topology, it, wanted)))
         .orElseGet(() -> GroupCopysetChooser.create(topology, id, wanted));
   }
 }

@@ -56,6 +56,7 @@ final class MaintenanceSearches {
   private final Object stateLock;
   private final OvergrownTableFinder overgrownTables = new OvergrownTableFinder();
   private final LoadsInProgress loads = new LoadsInProgress();
+  private final GroupSites sites = new GroupSites();
 
   MaintenanceSearches(CatalogStores stores, ReplicaTracker replicas, Object stateLock) {
     sequence = stores.sequence();
@@ -130,7 +131,8 @@ final class MaintenanceSearches {
     var finder =
         new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), topology, this::ownerOf);
     List<JobAttempt> running = List.copyOf(attempts.liveAttempts().values());
-    return () -> loads.addTo(finder.find(query), query, topology, running);
+    boolean isMakingTable = query.creator().isPresent() || query.loading().isPresent();
+    return () -> loads.addTo(sites.addTo(finder.find(query), isMakingTable, topology, finder::groups), query, topology, running);
   }
 
   Supplier<List<MisplacedTable>> misplacedTables(CatalogQuery.FindMisplacedTables query) {

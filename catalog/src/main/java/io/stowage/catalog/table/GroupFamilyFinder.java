@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import java.util.stream.Stream;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.request.CatalogQuery;
@@ -31,6 +32,13 @@ public record GroupFamilyFinder(
     GroupFamily shared =
         of(ownerOf.apply(ObjectNames.ofSchema(ObjectNames.schemaOf(table))), table);
     return new GroupFamily(own.id(), shared.versions(), shared.largestBytes());
+  }
+
+  /** That of each table which is in one. */
+  public Stream<ColocationGroup> groups() {
+    return tables.stream()
+        .flatMap(table -> table.current().flatMap(version -> version.table().layout().slices()).stream())
+        .map(Scheme::group);
   }
 
   /** Tables that are wider than the largest are left over from before the group was narrowed. */

@@ -47,10 +47,13 @@ public final class MirrorKeeper {
   private static final String FIXED_MIRRORS = "stowage.placement.mirrors";
 
   /**
-   * The tasks of small jobs have as little as a fifth of a full machine. A group may always take
-   * this share of its workers' cores, and on a busier cluster as much as the mean group does.
+   * The tasks of small jobs have as little as a fifth of a full machine. A group may always take this
+   * share of its workers' cores.
    */
   private static final double HARMLESS_SHARE = 0.04;
+
+  /** Other groups use its workers too. On a busy cluster it may add this part of the mean load. */
+  private static final double HARMLESS_PART_OF_MEAN = 1.0 / 3;
 
   /** A group gets mirrors at so many times its share, and then enough to be back within it. */
   private static final double TOLERATED_EXCESS = 1.5;
@@ -102,9 +105,7 @@ public final class MirrorKeeper {
   private List<GroupMirrors> choose(ClusterTopology topology, Map<Long, Load> loads) {
     int cores = topology.up().stream().mapToInt(worker -> worker.spec().cores()).sum();
     double share =
-        Math.max(
-            HARMLESS_SHARE,
-            loads.values().stream().mapToDouble(Load::cores).sum() / Math.max(1, cores));
+        Math.max(HARMLESS_SHARE, HARMLESS_PART_OF_MEAN * loads.values().stream().mapToDouble(Load::cores).sum() / Math.max(1, cores));
     Map<Long, GroupMirrors> mirrors = new TreeMap<>();
     topology.mirrors().forEach(present -> mirrors.put(present.group(), present));
     peaks.keySet().retainAll(mirrors.keySet());
@@ -121,15 +122,8 @@ public final class MirrorKeeper {
         (id, own) -> {
           GroupMirrors present = mirrors.getOrDefault(id, GroupMirrors.NONE);
           Optional<ColocationGroup> group = groupOfLargest(own);
-          int needed =
-              group
-                  .map(
-                      it ->
-                          needed(
-                              loads.getOrDefault(id, Load.NONE),
-                              share * sites.coresOf(it),
-                              present))
-                  .orElse(0);
+          int home = group.map(sites::coresOf).orElse(0);
+          int needed = home == 0 ? 0 : needed(loads.getOrDefault(id, Load.NONE), share * home, cores / home, present);
           int count = Integer.getInteger(FIXED_MIRRORS, kept(id, needed, present.shifts().size()));
           List<Integer> shifts = new ArrayList<>(present.shifts().stream().limit(count).toList());
           while (shifts.size() < count && group.isPresent()) {
@@ -199,10 +193,15 @@ public final class MirrorKeeper {
         && view.topology().placement().appliesTo(slices);
   }
 
-  /** {@code room} is the load that the group's home may take, and so may each mirror. */
-  private static int needed(Load load, double room, GroupMirrors present) {
+  /**
+   * The mirrors for a load.
+   *
+   * @param room the load that the group's home may take, and so may each mirror
+   * @param fit how many times the cluster has the cores of the home
+   */
+  private static int needed(Load load, double room, int fit, GroupMirrors present) {
     double sets = load.cores() / room;
-    int useful = (int) Math.ceil(Math.min(sets, load.jobs() / JOBS_FOR_EACH_MIRROR)) - 1;
+    int useful = Math.min(fit, (int) Math.ceil(Math.min(sets, load.jobs() / JOBS_FOR_EACH_MIRROR))) - 1;
     boolean mayGrow = sets > TOLERATED_EXCESS * present.withHome().size();
     return Math.clamp(useful, 0, mayGrow ? MOST_MIRRORS : present.shifts().size());
   }

@@ -1,5 +1,6 @@
 package io.stowage.model.layout;
 
+import java.util.stream.IntStream;
 import java.util.List;
 
 /**
@@ -80,6 +81,15 @@ public record ColocationGroup(long id, List<Integer> points, int ownSlices, bool
   /** Whether equal slices of both groups are on the same workers. */
   public boolean liesWith(ColocationGroup other) {
     return points.equals(other.points);
+  }
+
+  /** Whether it is the other group, or a wider version in which every slice of that starts where it did. */
+  public boolean refines(ColocationGroup other) {
+    return id == other.id
+        && !other.spansCluster()
+        && points.size() >= other.points.size()
+        && IntStream.range(0, other.points.size())
+            .allMatch(i -> other.points.get(i).equals(points.get(i * (points.size() / other.points.size()))));
   }
 
   /** As users see it: its id and its width, such as {@code 5f3a9c01/16}. */

@@ -19,6 +19,19 @@ At the target that set has about 10 jobs a second, of 0.3 processor seconds each
 | Each slice picks its own extra holder | The finest balance | Two outputs would hardly ever meet in all slices. |
 | **Whole mirrors, and an output stays on the one that wrote it** | Jobs stay narrow, nothing is rewritten, and capacity grows in proportion | A tenth of the mix's jobs read several outputs, and may have to fetch some. |
 
+## What each costs
+36 workers of one core, on one very busy machine and with only the quick compiler, ran 160 jobs of `bench arrivals` at scale 1 in 40 s. Each arrangement had a night to warm it and then two. All answers were right.
+The processor time is that of all workers, without their compilers and their idle heartbeats, and includes checking the answers.
+
+| | Workers of the group | Of a job | Processor ms for a job | MB exchanged in a night |
+|---|---|---|---|---|
+| 4 slices | 12 | 4 | 389; 387 | 119 |
+| **4 slices and two mirrors** | up to 36 | 4 | 524; 485 | 126 |
+| 16 slices | 36 | 11 | 686; 626 | 152 |
+
+So mirrors cost a job less than half as much more as slices do, and a fifth as many more bytes. We had expected them to cost nothing. Their workers were colder, and the machine was busier in those nights.
+One machine cannot show what they gain in queues. Left to itself, the group got its first mirror 9 s into its first night.
+
 ## How it stays small
 A mirror is one number: how far along the ring it is from the home. So it follows dead and new workers as any copyset does. The topology has those numbers, and the layout versions of the tables that are copied.
 
@@ -29,8 +42,15 @@ Two tables that share files must not pull them to and fro. So clones in a mirror
 
 ## When
 Queues say nothing about whose jobs fill them, and come late. The load is instead the processor time of the group's ended jobs, with 12 ms for each of their workers, over half a minute.
-It is compared with the cluster's mean, since on an evenly busy cluster a mirror would only take another group's cores. It is also bounded by the jobs that run at once, or one user's long jobs in a row would get seven useless mirrors.
+The mirrors are bounded by the jobs that run at once, or one user's long jobs in a row would get seven useless ones.
 
-The site is the best of 256 shifts, by the load that other busy groups put on its machines.
+Our first rule let a group take as much of its workers as the mean group does. With the jobs' costs from 130 machines, the target's large jobs take 13% of all cores and its busiest set 18% of its own, so that would have got no mirror.
+But the large jobs run on the busy set's machines too. A group may now add a third of the mean.
+
+## Where
+A mirror's site is the best of 256 shifts, by the load that other busy groups put on its machines.
+
+Homes were drawn at random, so that coordinators agreed without asking. The 720 places of 30 small sets then fell on 532 of 1,000 machines. The catalog's leader now sets 16 copysets aside for a new group, outside its log,
+and they fall on 719. Wider groups take their further slices anywhere, since they put little load on any one machine.
 
 `MirrorsTest` runs four loads for four nights each. `MirrorsScenario` adds and removes mirrors under faults, and requires that repair comes to rest.

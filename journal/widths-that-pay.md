@@ -42,6 +42,15 @@ and 2,456 and 2,538 on 8 and 16. On 600 stand-ins, loads at scales 5, 60, 660 an
 
 A generated load now has a task for every 2 million rows, up to all the cluster's cores, instead of one for each slice.
 
+## Where a load's time goes
+A load of 130 GB took 490 s on 200 machines, and we blamed narrow write stages and admission. The machines' samples say otherwise: they were idle for only a fifth of that time. Four fifths of the tasks' time went into generating the rows,
+and compilers took over half as much as the tasks. On 130 machines with one worker each, it took 270 s with all cores busy.
+
+Of a worker's samples, 15% computed powers of two, 11% divided, and 13% made arrays, many of which only held a constant. Wide numbers are now added to, multiplied and divided by a constant directly, a series knows its bounds, and a power of two is exact without a logarithm.
+The tasks of a load at scale 5 then took 94 processor seconds instead of 143, in one run each. The three changes were not measured apart.
+
+`bench arrivals` loaded six sets at a time. Beside the large set a small one took over a minute, so by calculation the target's 30 would have gone on long after it. It now loads them all at once.
+
 ## When a rewrite pays
 A table is expected to be used as often again as it has been. So it moves when its place has cost as much as moving it, which is at most twice the best choice in hindsight.
 Bytes that joins moved are measured. Too many or too few tasks are not, so 8 reads stand in for them. While its workers are full, the price is four times as high.

@@ -1,12 +1,12 @@
 package io.stowage.catalog.placement;
 
-import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.table.WorkerId;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -16,8 +16,9 @@ import java.util.stream.Stream;
  * Chooses the copysets of a co-location group, so that they share as few machines as can be found.
  * Every copy can then serve jobs with a core and a link of its own.
  *
- * <p>The choice depends only on its arguments, so coordinators that load tables side by side agree. The points are random, so different groups get different workers, and when the
- * ring doubles for new workers, half of each group's slices pass to the new copysets.
+ * <p>The choice depends only on its arguments, so coordinators that load tables side by side agree.
+ * The points are random, so different groups get different workers, and when the ring doubles for
+ * new workers, half of each group's slices pass to the new copysets.
  */
 public final class GroupCopysetChooser {
   private static final int MOST_CANDIDATES = 128;
@@ -54,7 +55,11 @@ public final class GroupCopysetChooser {
   }
 
   /** Likewise, for a width that does not span the cluster, and on machines that few others have. */
-  public static ColocationGroup apartFrom(Collection<ColocationGroup> others, ClusterTopology topology, ColocationGroup group, int width) {
+  public static ColocationGroup apartFrom(
+      Collection<ColocationGroup> others,
+      ClusterTopology topology,
+      ColocationGroup group,
+      int width) {
     var chooser = new GroupCopysetChooser(topology);
     for (ColocationGroup other : others) {
       for (Copyset copyset : topology.placement().homesOf(other)) {

@@ -1,6 +1,5 @@
 package io.stowage.catalog.reply;
 
-import java.util.Optional;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.GroupCopysetChooser;
 import io.stowage.model.layout.ColocationGroup;
@@ -10,6 +9,7 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.Value;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 
@@ -21,7 +21,8 @@ import java.util.stream.Stream;
  * @param largestBytes the size of the largest of those tables
  * @param site the copysets that the catalog has set aside for it. Its widths are made from those.
  */
-public record GroupFamily(long id, List<ColocationGroup> versions, long largestBytes, Optional<ColocationGroup> site) {
+public record GroupFamily(
+    long id, List<ColocationGroup> versions, long largestBytes, Optional<ColocationGroup> site) {
   public GroupFamily(long id, List<ColocationGroup> versions, long largestBytes) {
     this(id, versions, largestBytes, Optional.empty());
   }
@@ -41,7 +42,8 @@ public record GroupFamily(long id, List<ColocationGroup> versions, long largestB
     return new GroupFamily(
         id,
         Stream.concat(versions.stream(), Stream.of(group)).distinct().toList(),
-        Math.max(largestBytes, bytes), site);
+        Math.max(largestBytes, bytes),
+        site);
   }
 
   /** Where a new table of this size belongs. */
@@ -55,7 +57,8 @@ public record GroupFamily(long id, List<ColocationGroup> versions, long largestB
         .map(
             group ->
                 widths.widensGroup(widthOf.applyAsInt(group), (double) bytes, (double) largestBytes)
-                    ? GroupCopysetChooser.resized(topology, site.filter(it -> it.refines(group)).orElse(group), wanted)
+                    ? GroupCopysetChooser.resized(
+                        topology, site.filter(it -> it.refines(group)).orElse(group), wanted)
                     : group)
         .or(() -> site.map(it -> GroupCopysetChooser.resized(topology, it, wanted)))
         .orElseGet(() -> GroupCopysetChooser.create(topology, id, wanted));

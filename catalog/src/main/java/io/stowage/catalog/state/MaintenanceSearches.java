@@ -132,7 +132,12 @@ final class MaintenanceSearches {
         new GroupFamilyFinder(List.copyOf(tables.versionSets().values()), topology, this::ownerOf);
     List<JobAttempt> running = List.copyOf(attempts.liveAttempts().values());
     boolean isMakingTable = query.creator().isPresent() || query.loading().isPresent();
-    return () -> loads.addTo(sites.addTo(finder.find(query), isMakingTable, topology, finder::groups), query, topology, running);
+    return () ->
+        loads.addTo(
+            sites.addTo(finder.find(query), isMakingTable, topology, finder::groups),
+            query,
+            topology,
+            running);
   }
 
   Supplier<List<MisplacedTable>> misplacedTables(CatalogQuery.FindMisplacedTables query) {

@@ -1,6 +1,5 @@
 package io.stowage.catalog.table;
 
-import java.util.stream.Stream;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.GroupFamily;
 import io.stowage.catalog.request.CatalogQuery;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * Finds the co-location group for a job none of whose tables is in one.
@@ -37,7 +37,8 @@ public record GroupFamilyFinder(
   /** That of each table which is in one. */
   public Stream<ColocationGroup> groups() {
     return tables.stream()
-        .flatMap(table -> table.current().flatMap(version -> version.table().layout().slices()).stream())
+        .flatMap(
+            table -> table.current().flatMap(version -> version.table().layout().slices()).stream())
         .map(Scheme::group);
   }
 

@@ -47,8 +47,8 @@ public final class MirrorKeeper {
   private static final String FIXED_MIRRORS = "stowage.placement.mirrors";
 
   /**
-   * The tasks of small jobs have as little as a fifth of a full machine. A group may always take this
-   * share of its workers' cores.
+   * The tasks of small jobs have as little as a fifth of a full machine. A group may always take
+   * this share of its workers' cores.
    */
   private static final double HARMLESS_SHARE = 0.04;
 
@@ -105,7 +105,11 @@ public final class MirrorKeeper {
   private List<GroupMirrors> choose(ClusterTopology topology, Map<Long, Load> loads) {
     int cores = topology.up().stream().mapToInt(worker -> worker.spec().cores()).sum();
     double share =
-        Math.max(HARMLESS_SHARE, HARMLESS_PART_OF_MEAN * loads.values().stream().mapToDouble(Load::cores).sum() / Math.max(1, cores));
+        Math.max(
+            HARMLESS_SHARE,
+            HARMLESS_PART_OF_MEAN
+                * loads.values().stream().mapToDouble(Load::cores).sum()
+                / Math.max(1, cores));
     Map<Long, GroupMirrors> mirrors = new TreeMap<>();
     topology.mirrors().forEach(present -> mirrors.put(present.group(), present));
     peaks.keySet().retainAll(mirrors.keySet());
@@ -123,7 +127,10 @@ public final class MirrorKeeper {
           GroupMirrors present = mirrors.getOrDefault(id, GroupMirrors.NONE);
           Optional<ColocationGroup> group = groupOfLargest(own);
           int home = group.map(sites::coresOf).orElse(0);
-          int needed = home == 0 ? 0 : needed(loads.getOrDefault(id, Load.NONE), share * home, cores / home, present);
+          int needed =
+              home == 0
+                  ? 0
+                  : needed(loads.getOrDefault(id, Load.NONE), share * home, cores / home, present);
           int count = Integer.getInteger(FIXED_MIRRORS, kept(id, needed, present.shifts().size()));
           List<Integer> shifts = new ArrayList<>(present.shifts().stream().limit(count).toList());
           while (shifts.size() < count && group.isPresent()) {
@@ -201,7 +208,8 @@ public final class MirrorKeeper {
    */
   private static int needed(Load load, double room, int fit, GroupMirrors present) {
     double sets = load.cores() / room;
-    int useful = Math.min(fit, (int) Math.ceil(Math.min(sets, load.jobs() / JOBS_FOR_EACH_MIRROR))) - 1;
+    int useful =
+        Math.min(fit, (int) Math.ceil(Math.min(sets, load.jobs() / JOBS_FOR_EACH_MIRROR))) - 1;
     boolean mayGrow = sets > TOLERATED_EXCESS * present.withHome().size();
     return Math.clamp(useful, 0, mayGrow ? MOST_MIRRORS : present.shifts().size());
   }

@@ -220,14 +220,15 @@ class MirrorsTest extends InMemoryClusterTestBase {
         .hasSizeLessThanOrEqualTo(1);
   }
 
-@Test
+  @Test
   void aGroupThatIsNoBusierThanTheClusterStillGetsMirrorsButNoMoreThanFit() {
-    client.run("CREATE TABLE wide %s AS TABLE a; ALTER TABLE wide REGROUP SLICES 1000".formatted(BY_KEY));
+    client.run(
+        "CREATE TABLE wide %s AS TABLE a; ALTER TABLE wide REGROUP SLICES 1000".formatted(BY_KEY));
     for (int tick = 0; tick < 8; tick++) {
       addLoad("wide", 12, 3);
       runFor(TICK, 2, 8);
     }
-    assertThat(mirrors()).hasSize(2);
+    assertThat(mirrors()).hasSize(1);
 
     runFor(Duration.ofMinutes(1), 50, 100);
     assertThat(mirrors()).hasSize(5);

@@ -1,7 +1,7 @@
 package io.stowage.model.layout;
 
-import java.util.stream.IntStream;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The workers on which tables that are used together lie. A group divides the hash space into equal
@@ -83,13 +83,21 @@ public record ColocationGroup(long id, List<Integer> points, int ownSlices, bool
     return points.equals(other.points);
   }
 
-  /** Whether it is the other group, or a wider version in which every slice of that starts where it did. */
+  /**
+   * Whether it is the other group, or a wider version in which every slice of that starts where it
+   * did.
+   */
   public boolean refines(ColocationGroup other) {
     return id == other.id
         && !other.spansCluster()
         && points.size() >= other.points.size()
         && IntStream.range(0, other.points.size())
-            .allMatch(i -> other.points.get(i).equals(points.get(i * (points.size() / other.points.size()))));
+            .allMatch(
+                i ->
+                    other
+                        .points
+                        .get(i)
+                        .equals(points.get(i * (points.size() / other.points.size()))));
   }
 
   /** As users see it: its id and its width, such as {@code 5f3a9c01/16}. */

@@ -12,6 +12,8 @@ Eight ordinary ways to write a job cost 14 to over 200 times as much as the same
   So the optimizer does it, and only if the tables' statistics show keys that repeat on both sides. A fold could not do it, since the values that are set must all come from one row.
   A transformation could, but the guard would often have refused its further window.
 - **A pivot with FILTER** was meant to be served from the start, and was not: the binder had put the condition into a column before the rule saw it. Its test mixed both forms, and the CASEs alone were enough to pass.
+- **A list of 5,000 pairs** was looked up for each row, and still took 1,200 ms against 30 for a join. Each page's least and greatest values were compared with every pair.
+  That now stops after 32 parts of an OR, once one may be true, which left 260 to 340 ms on eight workers.
 
 ## Not built
 Plain aggregates beside many distinct counts still widen every copy of a row.

@@ -8,7 +8,6 @@ import io.stowage.model.type.Value;
 import io.stowage.storage.format.MinMaxStatistics;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
 
 /**
  * The results that a condition may have for rows within some min/max statistics. It is
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
  * only false, and {@code x = 7} either.
  */
 record MinMaxPredicateResult(boolean mayBeTrue, boolean mayBeFalse, boolean mayBeNull) {
+  private static final int PARTS_ALWAYS_READ = 32;
   private static final MinMaxPredicateResult ANY = new MinMaxPredicateResult(true, true, true);
   private static final MinMaxPredicateResult TRUE = new MinMaxPredicateResult(true, false, false);
 
@@ -38,12 +38,11 @@ record MinMaxPredicateResult(boolean mayBeTrue, boolean mayBeFalse, boolean mayB
 
   private static MinMaxPredicateResult ofCall(
       FunctionCall call, Function<Column, MinMaxStatistics> columns) {
-    Stream<MinMaxPredicateResult> parts =
-        call.arguments().stream().map(argument -> of(argument, columns));
+    IntFunction<MinMaxPredicateResult> part = index -> of(call.argument(index), columns);
     IntFunction<MinMaxStatistics> argument = index -> boundsOf(call.argument(index), columns);
     return switch (call.function()) {
-      case AND -> parts.reduce(TRUE, MinMaxPredicateResult::and);
-      case OR -> parts.reduce(TRUE.not(), MinMaxPredicateResult::or);
+      case AND -> any(index -> part.apply(index).not(), call.arguments().size()).not();
+      case OR -> any(part, call.arguments().size());
       case NOT -> of(call.argument(0), columns).not();
       case IS_NULL -> isNull(argument.apply(0));
       case IS_NOT_NULL -> isNull(argument.apply(0)).not();
@@ -56,6 +55,18 @@ record MinMaxPredicateResult(boolean mayBeTrue, boolean mayBeFalse, boolean mayB
       case IN -> in(argument, call.arguments().size());
       default -> ANY;
     };
+  }
+
+  /** The OR of some parts. Of very many, it looks no further once one of them may be true. */
+  private static MinMaxPredicateResult any(IntFunction<MinMaxPredicateResult> part, int count) {
+    MinMaxPredicateResult found = TRUE.not();
+    for (int i = 0; i < count; i++) {
+      if (i >= PARTS_ALWAYS_READ && found.mayBeTrue) {
+        return found.alwaysTrue() ? found : found.or(ANY);
+      }
+      found = found.or(part.apply(i));
+    }
+    return found;
   }
 
   private static MinMaxStatistics boundsOf(

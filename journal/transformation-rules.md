@@ -108,3 +108,10 @@ The fuzzers guard failing expressions by conditions and not by joins, so `Transf
 ## Not built
 - Expressions over the padded side of an outer join, and any rule for FULL joins beyond aggregating an input.
 - A semi join whose keys come from a join or a shared subplan, or that has several keys. They come from one column of one scan.
+
+## An early aggregate that was only guessed to shrink
+Several keys are estimated to make at most half as many groups as there are rows, since people seldom group by keys that tell all rows apart. `AggregateBelowJoin` does just that: it adds the join's key.
+A year of legs by shipment and lane was expected to shrink from 2.6 to 1.1 million rows. The job ran that plan, gave it up, and took 2.5 to 2.8 times the processor time of the plain plan.
+
+Below joins that move nothing, the rule saves no bytes, so a guess from several keys must now promise a quarter of the rows. The job then takes 1.1 times as long as with `transformations = off`, and a round of the night shuffles exactly what it did.
+Dropping the cap for every early aggregate was not tried, since `trip_loads` owes a quarter of its bytes to such a guess.

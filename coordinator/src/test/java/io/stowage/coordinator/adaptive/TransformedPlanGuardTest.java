@@ -3,6 +3,7 @@ package io.stowage.coordinator.adaptive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.coordinator.adaptive.PlanRunnerFixture.FinishedJob;
+import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.type.DataSize;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
@@ -61,6 +62,22 @@ class TransformedPlanGuardTest {
   void anEarlyAggregateThatMergesNothingGivesWayBeforeAnyRowMoves() throws InterruptedException {
     assertThat(withinBound(TOTALS.formatted("parcels", FINAL_ONLY)).executed().bytesGivenUp())
         .hasValue(0);
+  }
+
+  @Test
+  void noneIsTriedOnAGuessBelowAJoinThatMovesNothing() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE shipments PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT i AS id, i % 5000 AS customer FROM generate_series(1, 60000) g(i)");
+    fixture.run(
+        "CREATE TABLE legs PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT i / 3 AS id, i * 7 % 241 AS origin, i * 13 % 239 AS target, i % 97 AS km, i % 89 AS cost FROM generate_series(1, 180000) g(i)");
+    FinishedJob job =
+        withinBound(
+            "SELECT count(DISTINCT customer), count(*), sum(km), sum(cost) FROM legs JOIN shipments USING (id) GROUP BY origin, target");
+
+    assertThat(job.planned().nodes())
+        .filteredOn(node -> node.operator() instanceof PhysicalJoin)
+        .singleElement()
+        .matches(join -> join.inputs().stream().allMatch(input -> input.inputs().isEmpty()));
   }
 
   @Test

@@ -1,6 +1,8 @@
 package io.stowage.optimizer.transform;
 
 import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.estimate.OutputEstimate;
@@ -10,6 +12,7 @@ import io.stowage.optimizer.memo.MemoGroup;
 import io.stowage.optimizer.property.OfferedPartitioning;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What a rule can ask about the nodes of the plan that it was given, and a source of new columns.
@@ -44,6 +47,14 @@ public final class TransformationContext {
   /** Whether every worker seems to be able to compute all of a node's rows by itself. */
   public boolean isReplicated(LogicalPlan node) {
     return memo.addReordering(node).offers().replicated();
+  }
+
+  /** Whether a node is no join, or one that the stored layouts seem to spare any exchange. */
+  public boolean joinsInPlace(LogicalPlan node) {
+    return !(node.operator() instanceof Join join)
+        || node.inputs().stream().anyMatch(this::isReplicated)
+        || Stream.of(JoinSide.values())
+            .allMatch(side -> isStoredBy(side.of(node.inputs()), join.keysOn(side)));
   }
 
   /**

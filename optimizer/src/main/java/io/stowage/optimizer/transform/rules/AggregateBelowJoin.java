@@ -41,6 +41,12 @@ final class AggregateBelowJoin implements TransformationRule {
   /** The lower aggregate is tried only if it seems to leave at most this share of its rows. */
   private static final double MOST_ROWS_LEFT = 0.75;
 
+  /**
+   * Below joins that move nothing it saves no bytes, and must leave far fewer. Several keys are
+   * taken to halve the rows even if they tell all of them apart.
+   */
+  private static final double MOST_ROWS_LEFT_IN_PLACE = 0.25;
+
   private static final int MOST_JOIN_ORDERS = 3;
   private static final int MOST_ALTERNATIVES = 2;
 
@@ -55,11 +61,12 @@ final class AggregateBelowJoin implements TransformationRule {
             ? LogicalPlanEditor.computedBy(project)
             : List.of();
     LogicalPlan joins = input.operator() instanceof Project ? input.input() : input;
+    boolean isInPlace = joins.nodes().allMatch(context::joinsInPlace);
     return inputsOf(joins, context).stream()
         .map(path -> new EagerAggregationAnalysis(aggregate, computed, path))
         .filter(EagerAggregationAnalysis::isValid)
         .flatMap(eager -> groupings(eager, context))
-        .filter(grouping -> context.isWorthTrying(grouping.rowsLeft() <= MOST_ROWS_LEFT))
+        .filter(grouping -> context.isWorthTrying(grouping.looksPromising(isInPlace)))
         .sorted(Comparator.comparingDouble(Grouping::rowsLeft))
         .limit(MOST_ALTERNATIVES)
         .map(grouping -> grouping.eager().plan(grouping.extraKeys(), context))
@@ -80,8 +87,12 @@ final class AggregateBelowJoin implements TransformationRule {
   }
 
   /** A way to group an input, and the estimated share of its rows that are then left. */
-  private record Grouping(
-      EagerAggregationAnalysis eager, List<Column> extraKeys, double rowsLeft) {}
+  private record Grouping(EagerAggregationAnalysis eager, List<Column> extraKeys, double rowsLeft) {
+    boolean looksPromising(boolean isInPlace) {
+      boolean isGuess = eager.keySources().size() + extraKeys.size() > 1;
+      return rowsLeft <= (isInPlace && isGuess ? MOST_ROWS_LEFT_IN_PLACE : MOST_ROWS_LEFT);
+    }
+  }
 
   /**
    * The input can be grouped by just the keys that are needed. If it is itself a join, and those

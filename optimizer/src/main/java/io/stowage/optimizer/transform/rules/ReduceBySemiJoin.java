@@ -6,7 +6,6 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
-import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.optimizer.estimate.ColumnEstimate;
@@ -106,20 +105,7 @@ final class ReduceBySemiJoin implements TransformationRule {
   private static boolean staysInPlace(KeyedNode input, TransformationContext context) {
     return context.isReplicated(input.node())
         || (context.isStoredBy(input.node(), List.of(input.key()))
-            && input
-                .node()
-                .nodes()
-                .allMatch(
-                    node ->
-                        !(node.operator() instanceof Join join)
-                            || needsNoExchange(join, node.inputs(), context)));
-  }
-
-  private static boolean needsNoExchange(
-      Join join, List<LogicalPlan> inputs, TransformationContext context) {
-    return inputs.stream().anyMatch(context::isReplicated)
-        || Stream.of(JoinSide.values())
-            .allMatch(side -> context.isStoredBy(side.of(inputs), join.keysOn(side)));
+            && input.node().nodes().allMatch(context::joinsInPlace));
   }
 
   private static LogicalPlan reduced(

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.maintenance;
 
+import java.util.ArrayList;
 import io.stowage.catalog.auditrecord.AuditStatus;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
@@ -17,38 +18,55 @@ import java.util.stream.Stream;
 /**
  * Moves the audit's rows from the catalog to its stored table, and drops the days of that which
  * have expired. The catalog publishes an append only if it has just the next rows, so one that runs
- * twice does no harm.
+ * twice does no harm. For one thread.
  */
-public record AuditJobGenerator(Catalog catalog) implements MaintenanceJobGenerator {
+public final class AuditJobGenerator implements MaintenanceJobGenerator {
+  private final Catalog catalog;
+
+  /** When the stored table was last found to have no expired day. */
+  private Checked checked = new Checked(0, 0);
+
+  private record Checked(long firstKeptDay, long archivedThrough) {}
+
+  public AuditJobGenerator(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
   @Override
   public List<MaintenanceJob> plan() {
     AuditStatus status = catalog.call(new CatalogQuery.ReadAuditStatus());
-    Stream<String> statements = Stream.empty();
+    List<String> statements = new ArrayList<>();
     if (status.dueThrough() > status.archivedThrough()) {
-      statements =
-          Stream.of(
-              "INSERT INTO system.audit SELECT * FROM system.audit WHERE id BETWEEN %d AND %d"
-                  .formatted(status.archivedThrough() + 1, status.dueThrough()));
-    } else if (status.archivedThrough() == 0) {
-      return List.of();
+      if (status.archivedThrough() == 0) {
+        statements.add(creation());
+      }
+      statements.add(
+          "INSERT INTO system.audit SELECT * FROM system.audit WHERE id BETWEEN %d AND %d"
+              .formatted(status.archivedThrough() + 1, status.dueThrough()));
     }
-    return Stream.concat(preparations(status), statements)
-        .map(sql -> new MaintenanceJob(Privilege.AUDIT, sql))
-        .toList();
+    statements.addAll(expiries(status));
+    return statements.stream().map(sql -> new MaintenanceJob(Privilege.AUDIT, sql)).toList();
   }
 
-  private Stream<String> preparations(AuditStatus status) {
-    if (status.archivedThrough() == 0) {
-      return Stream.of(creation());
-    }
+  private List<String> expiries(AuditStatus status) {
     long firstKept = Math.floorDiv(status.expiredBefore(), Duration.ofDays(1).toMillis());
-    return catalog.call(new CatalogQuery.ListSubpartitions(Privilege.AUDIT)).stream()
-        .flatMap(List::stream)
-        .filter(value -> value instanceof Value.Whole(long day) && day < firstKept)
-        .map(
-            day ->
-                "ALTER TABLE system.audit DROP SUBPARTITION ('%s')"
-                    .formatted(ValueTextFormat.format(DataType.DATE, day)));
+    var present = new Checked(firstKept, status.archivedThrough());
+    if (status.archivedThrough() == 0 || present.equals(checked)) {
+      return List.of();
+    }
+    List<String> drops =
+        catalog.call(new CatalogQuery.ListSubpartitions(Privilege.AUDIT)).stream()
+            .flatMap(List::stream)
+            .filter(value -> value instanceof Value.Whole(long day) && day < firstKept)
+            .map(
+                day ->
+                    "ALTER TABLE system.audit DROP SUBPARTITION ('%s')"
+                        .formatted(ValueTextFormat.format(DataType.DATE, day)))
+            .toList();
+    if (drops.isEmpty()) {
+      checked = present;
+    }
+    return drops;
   }
 
   private static String creation() {

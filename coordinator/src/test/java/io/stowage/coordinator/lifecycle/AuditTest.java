@@ -178,6 +178,9 @@ class AuditTest extends InMemoryClusterTestBase {
             "ALTER TABLE system.audit RENAME TO other",
             "ALTER TABLE system.audit SET SCHEMA public",
             "ALTER TABLE system.audit OWNER TO eve",
+            "ALTER TABLE system.audit RESTORE FOR TIMESTAMP AS OF now()",
+            "ALTER TABLE system.audit COMPACT",
+            "COMMENT ON TABLE system.audit IS 'x'",
             "ALTER TABLE system.audit DROP COLUMN user_name",
             "ALTER TABLE system.audit SET RETENTION '1 hour'",
             "GRANT DELETE ON system.audit TO eve")) {
@@ -223,6 +226,31 @@ class AuditTest extends InMemoryClusterTestBase {
     assertThat(admin.run("SELECT user_name FROM system.audit ORDER BY id LIMIT 1"))
         .isEqualTo("admin");
     assertThat(admin.run("SELECT recent_bytes < 4500000 FROM system.audit_status")).isEqualTo("t");
+  }
+
+  @Test
+  void aMaterializedViewOfItOutlastsTheFirstArchiving() {
+    admin.run("CREATE MATERIALIZED VIEW counts AS SELECT count(*) = max(id), max(id) > 1000 AS many FROM system.audit");
+    fill();
+    archive();
+
+    assertThat(admin.run("REFRESH MATERIALIZED VIEW counts; TABLE counts")).isEqualTo("t|t");
+    assertThat(admin.run("CREATE MATERIALIZED VIEW later AS SELECT min(id) FROM system.audit; REFRESH MATERIALIZED VIEW later; TABLE later"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void aStoredJoinCountsAsAReadOfBothTables() {
+    client.run(
+        """
+        CREATE TABLE d PARTITIONED BY HASH (id) AS SELECT i AS id, i % 7 AS x FROM generate_series(0, 9) g(i);
+        ALTER TABLE t ADD LAYOUT by_x (k, v, d.x) JOIN d ON v = id PARTITIONED BY HASH (x);
+        GRANT SELECT ON d TO eve""");
+    String query = "SELECT x, count(DISTINCT k) FROM t JOIN d ON v = id GROUP BY x";
+    assertThat(eve.run("SET broadcast = off; EXPLAIN " + query)).contains("by_x");
+    eve.run(query);
+
+    assertThat(accessesOf("eve").lines()).containsExactlyInAnyOrder("read t", "read d");
   }
 
   @Test

@@ -12,7 +12,7 @@ Once `GRANT ... ON ALL TABLES IN SCHEMA public` stopped covering later tables, u
 | Where are memberships stored? | In the member's record | A registry of their own needs its own part in snapshots, backups and listings. The price is that a change copies the map of users, of at most 10,000. |
 | When are they followed? | At each check, by a search from the user | A cache needs invalidation, and a search visits only the user's few roles. A first version also allocated a set for users without any, and a test of the catalog's allocation failed by 0.3%. |
 | PostgreSQL 15 or 16? | 15: INHERIT belongs to the member | In 16 it belongs to each membership. The rest of the SQL is compared with 15. |
-| Which open results end with a membership? | All of that user's | Checking a cursor's tables again by name is fooled by renames, and by id needs a further call for every query. A revocation is rare, and the query can be sent again. Each user keeps the number of the last job that took a role, which is compared with the cursor's job. |
+| Which open results end with a membership? | All of that user's | Checking a cursor's tables again by name is fooled by renames, and by id needs a further call for every query. A revocation is rare, and the query can be sent again. Each user keeps the number of the last job that took a role, which is compared with the cursor's job. So is that of the owners of its views, whom Begin notes in the job. |
 | Is a membership dated, as a grant is for history? | No | A member can SET ROLE, and read whatever the role may. |
 
 **Wrong guess.** The kept rows of a dropped table were first compared with the table's version, in the belief that versions and jobs are numbered together. They are not, and a test showed the leak.
@@ -36,6 +36,5 @@ All of this was reasoned. `DirectoryLoginTest` runs it against Debian's slapd.
 The method of authentication tells a stranger whether a name is a local user's.
 
 ## What is left
-- A cursor on a view goes on when the view's owner loses a role, as it does after any REVOKE.
 - `information_schema` has no `applicable_roles` or `enabled_roles`.
 - The limit on grants is not checked when default privileges add to them. The limit on the catalog's memory is.

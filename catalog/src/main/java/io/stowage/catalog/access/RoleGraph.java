@@ -104,6 +104,13 @@ public record RoleGraph(Map<String, CatalogUser> users) {
         stateOf(identity.name()).lastRevocation());
   }
 
+  /** Likewise for a reader who has also used the rights of these users. */
+  public long lastRevocationOf(UserIdentity identity, List<String> others) {
+    return others.stream()
+        .mapToLong(other -> stateOf(other).lastRevocation())
+        .reduce(lastRevocationOf(identity), Math::max);
+  }
+
   /** The names under which a grant reaches the user. */
   Stream<String> granteesFor(CatalogUser user) {
     return user.role().memberships().isEmpty()

@@ -145,8 +145,8 @@ public record JobRecord(
         receipt);
   }
 
-  public JobRecord filteringHiddenRows() {
-    return with(submission.filteringHiddenRows(), outcome);
+  public JobRecord throughViews(List<String> owners, boolean filtersHiddenRows) {
+    return with(submission.throughViews(owners, filtersHiddenRows), outcome);
   }
 
   public JobRecord abridgedTo(int chars) {

@@ -1,5 +1,6 @@
 package io.stowage.catalog.job;
 
+import com.google.common.base.Splitter;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.scheduling.ResourcePool;
@@ -57,6 +58,7 @@ public record JobSubmission(
   public static final String QUERY_TAG = "query_tag";
 
   private static final String POOL = "pool";
+  private static final String VIEW_OWNERS = "view_owners";
   private static final String FILTERS_HIDDEN_ROWS = "filters_hidden_rows";
 
   public JobSubmission {
@@ -102,8 +104,16 @@ public record JobSubmission(
     return settings.containsKey(FILTERS_HIDDEN_ROWS);
   }
 
-  JobSubmission filteringHiddenRows() {
-    return withSetting(FILTERS_HIDDEN_ROWS, "true");
+  /** The other users with whose rights it has read tables, as the owners of views. */
+  public List<String> viewOwners() {
+    return Splitter.on('\0').omitEmptyStrings().splitToList(settings.getOrDefault(VIEW_OWNERS, ""));
+  }
+
+  /** The same, with what Begin has learnt of its views. */
+  JobSubmission throughViews(List<String> owners, boolean filtersHidden) {
+    JobSubmission owned =
+        owners.isEmpty() ? this : withSetting(VIEW_OWNERS, String.join("\0", owners));
+    return filtersHidden ? owned.withSetting(FILTERS_HIDDEN_ROWS, "true") : owned;
   }
 
   private JobSubmission withSetting(String name, String value) {

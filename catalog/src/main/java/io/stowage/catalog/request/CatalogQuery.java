@@ -54,6 +54,7 @@ import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /** A linearizable read: it sees every command that was answered before it was sent. */
 public sealed interface CatalogQuery<R> extends CatalogRead<R> {
@@ -181,10 +182,10 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   record ReadUser(String name) implements CatalogQuery<Optional<CatalogUser>> {}
 
   /**
-   * The latest job that has taken a role from the user, or 0. Fails if the user has been dropped,
-   * or may not act as that role.
+   * The latest job that has taken a role from the user or from the owner of a view that a query has
+   * read, or 0. Fails if the user has been dropped, or may not act as that role.
    */
-  record ReadLastRevocation(UserIdentity user) implements CatalogQuery<Long> {}
+  record ReadLastRevocation(UserIdentity user, OptionalLong query) implements CatalogQuery<Long> {}
 
   record ListUsers() implements CatalogQuery<List<CatalogUser>> {}
 

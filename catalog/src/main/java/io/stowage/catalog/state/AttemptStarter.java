@@ -24,10 +24,12 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.limit.UserLimit;
 import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -106,10 +108,25 @@ final class AttemptStarter {
     attempts.open(attempt);
     live.ifPresent(attempts::close);
     JobRecord running =
-        (readWriteSet.filtersHiddenRows() ? job.filteringHiddenRows() : job).running(attempt);
+        job.throughViews(viewOwners(readWriteSet, names, job), readWriteSet.filtersHiddenRows())
+            .running(attempt);
     jobStore.update(new ReceiptWriter(names).begun(running, readWriteSet));
     audit.noteBegun(running, readWriteSet, names, now);
     return begun(job, attempt, readWriteSet);
+  }
+
+  /** If one of them loses a role, the job's open result ends. */
+  private List<String> viewOwners(JobReadWriteSet plan, Namespace names, JobRecord job) {
+    if (plan.views().isEmpty() || nodes.clusterVersion() < SoftwareRelease.ROLES_VERSION) {
+      return List.of();
+    }
+    return plan.views().keySet().stream()
+        .filter(view -> !view.endsWith(ObjectNames.FUNCTION_MARK))
+        .map(view -> accessControl.ownerOf(names.keyOf(view)))
+        .filter(owner -> !owner.equals(job.submission().user()))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** The job whose {@code WriterHold} keeps the session's transaction from changing a table. */

@@ -51,6 +51,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
@@ -189,8 +190,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadTopology(long known) ->
           ready(known == nodes.version() ? Optional.empty() : Optional.of(nodes.topology()));
       case CatalogQuery.CountJobs() -> ready(countUnfinishedJobs());
-      case CatalogQuery.ReadLastRevocation(UserIdentity user) ->
-          ready(accessControl.roles().lastRevocationOf(user));
+      case CatalogQuery.ReadLastRevocation(UserIdentity user, OptionalLong job) ->
+          ready(accessControl.roles().lastRevocationOf(user, jobStore.viewOwnersOf(job)));
       case CatalogQuery.ReadUser(String name) -> ready(accessControl.find(name));
       case CatalogQuery.ListLocations(UserIdentity user) -> ready(accessControl.locationsOf(user));
       case CatalogQuery.ListPools() -> ready(usageOfPools());

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -152,6 +153,12 @@ final class JobRecordStore implements VersionFiveKeys.Jobs {
   Supplier<Optional<JobRecord>> show(long id) {
     Supplier<Optional<JobRecord>> found = find(id);
     return () -> found.get().map(privateWrites::amend);
+  }
+
+  List<String> viewOwnersOf(OptionalLong job) {
+    return job.isEmpty()
+        ? List.of()
+        : find(job.getAsLong()).get().map(it -> it.submission().viewOwners()).orElse(List.of());
   }
 
   Supplier<Map<Long, Optional<JobRecord>>> endedAmong(List<Long> ids) {

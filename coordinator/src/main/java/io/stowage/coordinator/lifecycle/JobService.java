@@ -308,10 +308,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public long lastRevocationOf(UserIdentity user) {
+  public long lastRevocationOf(UserIdentity user, OptionalLong query) {
     return user.equals(UserIdentity.ADMIN)
         ? 0
-        : context.catalog().call(new CatalogQuery.ReadLastRevocation(user));
+        : context.catalog().call(new CatalogQuery.ReadLastRevocation(user, query));
   }
 
   @Override

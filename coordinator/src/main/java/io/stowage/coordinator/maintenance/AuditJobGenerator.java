@@ -1,6 +1,5 @@
 package io.stowage.coordinator.maintenance;
 
-import java.util.ArrayList;
 import io.stowage.catalog.auditrecord.AuditStatus;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
@@ -11,9 +10,9 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Moves the audit's rows from the catalog to its stored table, and drops the days of that which

@@ -14,6 +14,7 @@ import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
@@ -46,10 +47,10 @@ public interface StatementExecutor {
   }
 
   /**
-   * The latest job that has taken a role from the user, or 0. Throws if the user has been dropped,
-   * or may not act as that role.
+   * The latest job that has taken a role from the user or from an owner of the query's views, or 0.
+   * Throws if the user has been dropped, or may not act as that role.
    */
-  long lastRevocationOf(UserIdentity user);
+  long lastRevocationOf(UserIdentity user, OptionalLong query);
 
   SessionWorkspaces workspaces();
 

@@ -8,7 +8,8 @@ import java.util.OptionalLong;
 
 /**
  * The right to read on in an open result. It ends when its user is dropped or loses any role, since
- * nothing records through which of them the query could read its tables.
+ * nothing records through which of them the query could read its tables. The same holds for the
+ * owners of its views.
  */
 public final class ResultPermit {
   private final StatementExecutor executor;
@@ -23,10 +24,10 @@ public final class ResultPermit {
 
   /** Call this before each further read. */
   public void require() {
-    if (executor.lastRevocationOf(reader) > job.orElse(Long.MAX_VALUE)) {
+    if (executor.lastRevocationOf(reader, job) > job.orElse(Long.MAX_VALUE)) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "permission denied to read on, since \"%s\" has lost a role after this query began; send it again"
+          "permission denied to read on, since \"%s\" or the owner of a view has lost a role after this query began; send it again"
               .formatted(reader.name()));
     }
   }

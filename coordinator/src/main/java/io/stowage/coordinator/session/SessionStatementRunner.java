@@ -12,6 +12,7 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Does what each kind of statement asks of its session: of the settings, the transaction or a job.
@@ -211,7 +212,9 @@ final class SessionStatementRunner {
   void requireRole(String setting, String value) {
     if (setting.equalsIgnoreCase(SettingDefinition.ROLE.name())
         && !value.equals(SettingDefinition.ROLE.initial())) {
-      var _ = executor.lastRevocationOf(binder.user().actingAs(Optional.of(value)));
+      var _ =
+          executor.lastRevocationOf(
+              binder.user().actingAs(Optional.of(value)), OptionalLong.empty());
     }
   }
 }

@@ -230,12 +230,15 @@ class AuditTest extends InMemoryClusterTestBase {
 
   @Test
   void aMaterializedViewOfItOutlastsTheFirstArchiving() {
-    admin.run("CREATE MATERIALIZED VIEW counts AS SELECT count(*) = max(id), max(id) > 1000 AS many FROM system.audit");
+    admin.run(
+        "CREATE MATERIALIZED VIEW counts AS SELECT count(*) = max(id), max(id) > 1000 AS many FROM system.audit");
     fill();
     archive();
 
     assertThat(admin.run("REFRESH MATERIALIZED VIEW counts; TABLE counts")).isEqualTo("t|t");
-    assertThat(admin.run("CREATE MATERIALIZED VIEW later AS SELECT min(id) FROM system.audit; REFRESH MATERIALIZED VIEW later; TABLE later"))
+    assertThat(
+            admin.run(
+                "CREATE MATERIALIZED VIEW later AS SELECT min(id) FROM system.audit; REFRESH MATERIALIZED VIEW later; TABLE later"))
         .isEqualTo("1");
   }
 

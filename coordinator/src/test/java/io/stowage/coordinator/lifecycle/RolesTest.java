@@ -75,6 +75,20 @@ class RolesTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void aResultEndsWhenTheOwnerOfItsViewLosesARole() {
+    admin.run("CREATE USER fay");
+    eve.run("CREATE VIEW public.passed_on AS TABLE t; GRANT SELECT ON passed_on TO fay");
+    SessionTestClient fay = cluster.first().connect("fay");
+    fay.run("TABLE passed_on");
+    ResultPermit open = fay.session().permitForLatestResult();
+    open.require();
+
+    admin.run("REVOKE finance FROM eve");
+
+    assertThatThrownBy(open::require).hasMessageContaining("lost a role");
+  }
+
+  @Test
   void aSessionCannotKeepARoleThatWasRevoked() {
     eve.run("SET ROLE staff; BEGIN; CREATE TABLE own AS TABLE t");
     admin.run("REVOKE finance FROM eve");

@@ -59,6 +59,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -459,7 +460,7 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
   }
 
   @Override
-  public long lastRevocationOf(UserIdentity user) {
+  public long lastRevocationOf(UserIdentity user, OptionalLong query) {
     if (isUserDropped) {
       throw new StowageException(SqlState.INVALID_AUTHORIZATION, "the user has been dropped");
     }

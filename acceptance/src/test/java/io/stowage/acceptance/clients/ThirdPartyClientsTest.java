@@ -66,6 +66,21 @@ final class ThirdPartyClientsTest {
     ExternalProcessRun.run(PYTHON, "-B", SCRIPTS.resolve(script), URL).succeeded();
   }
 
+  /** {@code -Dbatch.seeds=N} runs more, from {@code -Dseed}. */
+  @Test
+  void randomBatchesAgreeWithPostgreSql() throws Exception {
+    ExternalProcessRun.run(PYTHON, "-c", "import psycopg").require("python3-psycopg");
+    ExternalProcessRun.run(
+            PYTHON,
+            "-B",
+            SCRIPTS.resolve("batch_fuzzer.py"),
+            URL,
+            postgres(),
+            Long.getLong("seed", 0),
+            Integer.getInteger("batch.seeds", 6))
+        .succeeded();
+  }
+
   @Test
   void nodePostgresWorks() {
     ExternalProcessRun.run("env", NODE_PATH, "node", "-e", "require('pg')")

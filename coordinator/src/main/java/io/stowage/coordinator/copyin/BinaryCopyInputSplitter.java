@@ -1,15 +1,18 @@
 package io.stowage.coordinator.copyin;
 
 import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Splits input in the binary block format, by jumping from one block's header to the next. */
 final class BinaryCopyInputSplitter implements CopyInputSplitter {
-  private static final int MOST_RECORD_BYTES = 16 << 20;
+  private static final int MOST_RECORD_BYTES =
+      RowSizeAndCancellationGuard.MAX_ROW_BYTES + Batch.TARGET_BYTES;
   private final int rangeBytes;
   private final List<InputRange> ranges = new ArrayList<>();
   private final ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);

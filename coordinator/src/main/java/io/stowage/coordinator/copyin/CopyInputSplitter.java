@@ -15,6 +15,7 @@ sealed interface CopyInputSplitter permits TextCopyInputSplitter, BinaryCopyInpu
    */
   static CopyInputSplitter of(CopyOptions options, int rangeBytes) {
     return options.format() == CopyOptions.Format.BLOCKS
+            || options.format() == CopyOptions.Format.BINARY
         ? new BinaryCopyInputSplitter(rangeBytes)
         : new TextCopyInputSplitter(options, rangeBytes);
   }

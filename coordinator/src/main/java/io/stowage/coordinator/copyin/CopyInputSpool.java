@@ -52,10 +52,10 @@ public final class CopyInputSpool implements AutoCloseable {
           "COPY takes neither FORCE_NULL nor FORCE_NOT_NULL; choose a NULL text instead");
     }
 
-    this.format = ResultFormat.formOf(options, List.of());
     this.columns = List.copyOf(columns);
     this.allowance = allowance;
     boolean isBinary = options.format() == CopyOptions.Format.BINARY;
+    this.format = isBinary ? new ResultRowFormat.Blocks() : ResultFormat.formOf(options, List.of());
     isOnlyHashed = isBinary && columns.isEmpty();
     tuples =
         isBinary && !isOnlyHashed ? Optional.of(new PgTupleTranscoder(columns)) : Optional.empty();
@@ -90,7 +90,10 @@ public final class CopyInputSpool implements AutoCloseable {
     if (isOnlyHashed) {
       return;
     }
-    byte[] array = tuples.map(binary -> binary.lines(sent)).orElse(sent);
+    append(tuples.map(binary -> binary.blocks(sent)).orElse(sent));
+  }
+
+  private void append(byte[] array) {
     allowance.charge(array.length);
     charged.addAndGet(array.length);
     splitter.scan(array);
@@ -113,7 +116,7 @@ public final class CopyInputSpool implements AutoCloseable {
 
   /** Ends the input. */
   public void seal() {
-    tuples.ifPresent(PgTupleTranscoder::finish);
+    tuples.map(PgTupleTranscoder::finish).ifPresent(this::append);
     ranges = splitter.finish();
     digest = Optional.of(hasher.hash());
     try {

@@ -1,24 +1,29 @@
 package io.stowage.coordinator.copyin;
 
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.EncodedResultRows;
 import io.stowage.sql.pgtype.PgBinaryFormat;
-import io.stowage.sql.pgtype.PgType;
 import io.stowage.storage.encoding.ByteSink;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
-/** Turns the input of a COPY in PostgreSQL's binary format into lines of its text format. */
+/** Turns the input of a COPY in PostgreSQL's binary format into blocks of columns. */
 final class PgTupleTranscoder {
   private static final int END_MARK = -1;
   private static final int FLAGS_AT = 11;
+  private static final int BLOCK_BYTES = 256 << 10;
 
   private final int mostRowBytes = RowSizeAndCancellationGuard.current().lineBytes();
-  private final List<PgType> types;
+  private final List<PgBinaryColumn> columns;
+  private final BlockCodec codec;
+  private int rowsInBlock;
+  private int bytesInBlock;
 
   /** The start of a header or a row of which the rest is yet to come. */
   private final ByteSink pending = new ByteSink();
@@ -28,11 +33,12 @@ final class PgTupleTranscoder {
   private long rows;
 
   PgTupleTranscoder(List<Field> columns) {
-    types = columns.stream().map(column -> PgType.of(column.type())).toList();
+    this.columns = columns.stream().map(PgBinaryColumn::new).toList();
+    codec = new BlockCodec(columns.stream().map(Field::type).toList());
   }
 
-  /** The lines of the rows that these bytes complete. */
-  byte[] lines(byte[] input) {
+  /** The blocks that these bytes complete. */
+  byte[] blocks(byte[] input) {
     pending.put(input);
     ByteBuffer in = ByteBuffer.wrap(pending.array(), 0, pending.size());
     ByteSink out = new ByteSink();
@@ -40,7 +46,7 @@ final class PgTupleTranscoder {
     while (hasHeader && !ended && hasRow(in.duplicate())) {
       ended = in.getShort() == END_MARK;
       if (!ended) {
-        line(in, out);
+        row(in, out);
       }
     }
     if (ended && in.hasRemaining()) {
@@ -53,11 +59,14 @@ final class PgTupleTranscoder {
     return out.toArray();
   }
 
-  /** As in PostgreSQL, the end mark may be missing. */
-  void finish() {
+  /** The last block. As in PostgreSQL, the end mark may be missing. */
+  byte[] finish() {
     if (!hasHeader || pending.size() > 0) {
       throw malformed("the input ends too soon");
     }
+    ByteSink out = new ByteSink();
+    endBlock(out);
+    return out.toArray();
   }
 
   private boolean skipHeader(ByteBuffer in) {
@@ -82,8 +91,8 @@ final class PgTupleTranscoder {
       return false;
     }
     int count = in.getShort();
-    if (count != END_MARK && count != types.size()) {
-      throw malformed("it has %d values, not %d".formatted(count, types.size()));
+    if (count != END_MARK && count != columns.size()) {
+      throw malformed("it has %d values, not %d".formatted(count, columns.size()));
     }
     while (count > 0 && skipValue(in, start)) {
       count--;
@@ -108,37 +117,39 @@ final class PgTupleTranscoder {
     return true;
   }
 
-  private void line(ByteBuffer in, ByteSink out) {
-    for (int column = 0; column < types.size(); column++) {
+  private void row(ByteBuffer in, ByteSink out) {
+    int start = in.position();
+    for (PgBinaryColumn column : columns) {
       int length = in.getInt();
       if (length == EncodedResultRows.NULL_LENGTH) {
-        out.putByte('\\');
-        out.putByte('N');
+        column.appendNull();
       } else {
-        escape(PgBinaryFormat.toText(types.get(column), in.slice(in.position(), length)), out);
+        try {
+          column.append(in, length);
+        } catch (StowageException e) {
+          throw new StowageException(
+              e.state(),
+              "row %d, column \"%s\": %s".formatted(rows + 1, column.name(), e.getMessage()),
+              e);
+        }
         in.position(in.position() + length);
       }
-      out.putByte(column + 1 < types.size() ? '\t' : '\n');
     }
     rows++;
+    rowsInBlock++;
+    bytesInBlock += in.position() - start;
+    if (bytesInBlock >= BLOCK_BYTES) {
+      endBlock(out);
+    }
   }
 
-  private static void escape(ByteBuffer text, ByteSink out) {
-    while (text.hasRemaining()) {
-      byte next = text.get();
-      int letter =
-          switch (next) {
-            case '\\' -> '\\';
-            case '\t' -> 't';
-            case '\n' -> 'n';
-            case '\r' -> 'r';
-            default -> 0;
-          };
-      if (letter != 0) {
-        out.putByte('\\');
-      }
-      out.putByte(letter != 0 ? letter : next);
+  private void endBlock(ByteSink out) {
+    if (rowsInBlock > 0) {
+      out.put(
+          codec.encode(Batch.of(rowsInBlock, columns.stream().map(PgBinaryColumn::take).toList())));
     }
+    rowsInBlock = 0;
+    bytesInBlock = 0;
   }
 
   private StowageException malformed(String problem) {

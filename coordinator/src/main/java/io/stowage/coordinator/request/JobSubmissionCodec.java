@@ -86,16 +86,19 @@ public final class JobSubmissionCodec {
   /** {@code input} is the digest of what the text leaves out: the rows of a COPY, or a password. */
   public static JobSubmission of(
       StatementRequest request, Optional<HashCode> input, CoordinatorId coordinator) {
-    return submission(
-        request.jobSettings(),
-        request.statement().text(),
-        request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
-        () -> fingerprint(request, input),
-        request.statement() instanceof SqlStatement.WriteToIceberg iceberg
-            ? iceberg.write().writes()
-            : request.statement().writes(),
-        Optional.of(request.statement()),
-        coordinator);
+    JobSubmission whole =
+        submission(
+            request.jobSettings(),
+            request.statement().text(),
+            request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+            () -> fingerprint(request, input),
+            request.statement() instanceof SqlStatement.WriteToIceberg iceberg
+                ? iceberg.write().writes()
+                : request.statement().writes(),
+            Optional.of(request.statement()),
+            coordinator);
+    // Its parameters are only those of the first execution, so nobody else may run it.
+    return request.gathered().isPresent() ? whole.abridgedTo(whole.text().length()) : whole;
   }
 
   /** The submission of a text that could not be parsed or bound. */

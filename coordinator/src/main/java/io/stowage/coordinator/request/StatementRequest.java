@@ -23,6 +23,7 @@ import java.util.Optional;
  * @param statementStart what {@code statement_timestamp()} gives, if that is not {@code now()}
  * @param context empty if no key can come to name the statement
  * @param transaction for a COMMIT, the fingerprint of all that it publishes
+ * @param gathered this execution and those that follow it, if one job may run them
  */
 public record StatementRequest(
     JobSettings jobSettings,
@@ -32,11 +33,34 @@ public record StatementRequest(
     Optional<Instant> transactionStart,
     Optional<Instant> statementStart,
     Optional<KeyContext> context,
-    Optional<SubmissionFingerprint> transaction) {
+    Optional<SubmissionFingerprint> transaction,
+    Optional<GatheredWrite> gathered) {
   public static final String SYSTEM_SCHEMA = "system.";
 
   public StatementRequest {
     parameters = List.copyOf(parameters);
+  }
+
+  /** A request for one execution. */
+  public StatementRequest(
+      JobSettings jobSettings,
+      SqlStatement statement,
+      List<ParameterValue> parameters,
+      Duration parsing,
+      Optional<Instant> transactionStart,
+      Optional<Instant> statementStart,
+      Optional<KeyContext> context,
+      Optional<SubmissionFingerprint> transaction) {
+    this(
+        jobSettings,
+        statement,
+        parameters,
+        parsing,
+        transactionStart,
+        statementStart,
+        context,
+        transaction,
+        Optional.empty());
   }
 
   /** A request that no session has sent. */
@@ -106,7 +130,22 @@ public record StatementRequest(
         transactionStart,
         statementStart,
         context,
-        transaction);
+        transaction,
+        gathered);
+  }
+
+  /** The same statement with other values, and with these executions or by itself. */
+  public StatementRequest executing(List<ParameterValue> values, Optional<GatheredWrite> others) {
+    return new StatementRequest(
+        jobSettings,
+        statement,
+        values,
+        parsing,
+        transactionStart,
+        statementStart,
+        context,
+        transaction,
+        others);
   }
 
   /** The same request, in a transaction that began at another time. */
@@ -119,7 +158,8 @@ public record StatementRequest(
         Optional.of(now),
         statementStart,
         context,
-        transaction);
+        transaction,
+        gathered);
   }
 
   /** The same request, whose key is also to keep these replies to earlier statements. */
@@ -132,7 +172,8 @@ public record StatementRequest(
         transactionStart,
         statementStart,
         context.map(own -> own.after(replies)),
-        transaction);
+        transaction,
+        gathered);
   }
 
   /** A query of system tables is not a job, so that it is answered however busy the cluster is. */

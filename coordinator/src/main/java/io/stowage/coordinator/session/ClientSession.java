@@ -363,10 +363,24 @@ public final class ClientSession implements AutoCloseable {
       runsAsMessage = false;
       return runAsMessage(statement, parameters);
     }
+    return settling(statement, () -> statements.run(statement, parameters, origin));
+  }
+
+  /**
+   * Runs one or more of these executions from the start as one job, and gives their tags. An error
+   * is that of the first. There must be a transaction, and {@link GatheredWriteQuery#accepts} must
+   * hold.
+   */
+  public List<CommandTag> executeSome(
+      SqlStatement write, List<List<ParameterValue>> executions, ParameterOrigin origin) {
+    return settling(write, () -> statements.runSome(write, executions, origin));
+  }
+
+  private <T> T settling(SqlStatement statement, Supplier<T> run) {
     errors.noteKeyUnused();
     try {
       transaction.requireAccepted(statement);
-      return timeZone().apply(() -> statements.run(statement, parameters, origin));
+      return timeZone().apply(run);
     } catch (StowageException e) {
       throw errors.settleAfterRun(e);
     }

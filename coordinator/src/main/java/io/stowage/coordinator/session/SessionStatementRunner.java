@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.reply.CommandTag;
 import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.GatheredWrite;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
@@ -28,6 +29,11 @@ final class SessionStatementRunner {
   private final SessionErrors errors;
   private final SessionStateCharge stateCharge;
   private final StatementRequestBuilder requests;
+
+  /** How many executions of this text are offered to the next job. It follows what jobs take. */
+  private int mostGathered;
+
+  private String gatheredText = "";
 
   SessionStatementRunner(
       SessionBinder binder,
@@ -163,6 +169,34 @@ final class SessionStatementRunner {
         throw e;
       }
     }
+  }
+
+  /** See {@link ClientSession#executeSome}. */
+  List<CommandTag> runSome(
+      SqlStatement write, List<List<ParameterValue>> executions, ParameterOrigin origin) {
+    if (!write.text().equals(gatheredText)) {
+      gatheredText = write.text();
+      mostGathered = Integer.MAX_VALUE;
+    }
+    List<List<ParameterValue>> offered =
+        executions.stream()
+            .limit(mostGathered)
+            .map(values -> ParameterValue.describedAs(origin.describedTypes(), values))
+            .toList();
+    var gathered = new GatheredWrite(offered);
+    StatementRequest first = prepare(write, executions.getFirst(), origin);
+    var reply =
+        (StatementReply.Done)
+            transaction.run(first.executing(first.parameters(), Optional.of(gathered)));
+    int taken = Math.max(1, gathered.rowCounts().size());
+    boolean hasFailed = gathered.executions().size() < offered.size();
+    mostGathered =
+        hasFailed
+            ? 2 * taken
+            : taken < offered.size() ? 8 * taken : Math.max(mostGathered, 2 * taken);
+    return taken == 1
+        ? List.of(reply.tag())
+        : gathered.rowCounts().stream().map(rows -> CommandTag.of(write, rows)).toList();
   }
 
   /** Gives a statement that the executor runs its place in the batch and the transaction. */

@@ -24,6 +24,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Supplier;
 
 /** A sending that does its work, and notes what its client is told for a repeat to be told too. */
 final class TransactionRun implements TransactionSending {
@@ -114,6 +115,11 @@ final class TransactionRun implements TransactionSending {
 
   @Override
   public StatementReply write(StatementRequest request, int number) {
+    return write(request, number, () -> workspace.write(request));
+  }
+
+  /** Likewise, where {@code outcome} gives the reply or throws the error. */
+  StatementReply write(StatementRequest request, int number, Supplier<StatementReply> outcome) {
     onlyWrite = Optional.of(request.statement().text()).filter(_ -> number == 0);
     rowCounts.add(0L);
     openWrite = OptionalInt.of(number);
@@ -128,7 +134,7 @@ final class TransactionRun implements TransactionSending {
       hasSearched |= request.jobSettings().resolution().search().path().size() > 1;
       targets.addAll(request.statement().changes());
     }
-    StatementReply reply = workspace.write(request);
+    StatementReply reply = outcome.get();
     if (reply instanceof StatementReply.CopyIn) {
       failedInputs.add(number);
     }

@@ -180,6 +180,9 @@ final class TransactionWrites {
       key.ifPresent(_ -> fingerprint.addQuery(request));
       return own.query(request);
     }
+    if (request.gathered().isPresent()) {
+      return new GatheredWriteRunner(workspace, fingerprint, own).run(request);
+    }
     StatementReply reply = own.write(request, fingerprint.addWrite(request, own));
 
     return fingerprint.addingInput(request, reply);

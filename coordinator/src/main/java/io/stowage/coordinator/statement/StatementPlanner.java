@@ -40,6 +40,7 @@ import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.sql.analyzer.RandomValuePlanner;
+import io.stowage.sql.bind.GatheredWriteQuery;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -79,6 +80,9 @@ public final class StatementPlanner {
 
   /** Whether system tables have been read at a moment of their own, before the job's Begin. */
   private boolean hasListed;
+
+  /** Present if several executions of a write have been bound as one. */
+  private Optional<GatheredWriteQuery> gathered = Optional.empty();
 
   public StatementPlanner(
       Catalog catalog,
@@ -120,6 +124,11 @@ public final class StatementPlanner {
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     PlannedStatement planned =
         RandomValuePlanner.inJob(job.token(), () -> planStatement(request, input, job));
+    if (request.gathered().isPresent()) {
+      return new GatheredWriteCounter(
+              snapshot, settings, request.statement().writes().orElseThrow(), gathered)
+          .reportingTo(request.gathered().get(), planned);
+    }
     boolean readsTables = !planned.readWriteSet().assumptions().isEmpty();
     return hasListed && readsTables ? planned.provisional() : planned;
   }
@@ -260,7 +269,15 @@ public final class StatementPlanner {
   }
 
   private LogicalQuery bindInGroup(SqlStatement.Planned statement, StatementRequest request) {
-    LogicalQuery bound = new MaterializedViews(snapshot).bind(statement, request.parameters());
+    gathered =
+        request
+            .gathered()
+            .flatMap(
+                write -> GatheredWriteQuery.of(snapshot.binder(), statement, write.executions()));
+    LogicalQuery bound =
+        gathered
+            .map(GatheredWriteQuery::query)
+            .orElseGet(() -> new MaterializedViews(snapshot).bind(statement, request.parameters()));
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
 
     if (statement instanceof SqlStatement.CreateTableAs

@@ -3,15 +3,18 @@ package io.stowage.coordinator.copyin;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.sql.pgtype.PgBinaryFormat;
 import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -23,18 +26,30 @@ class PgTupleTranscoderTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 7, 100})
   void theInputMayBeCutAnywhere(int piece) {
-    assertThat(lines(HEADER + ROWS + "ffff", piece)).isEqualTo("7\ta\\t\\\\\n\\N\t\n");
+    Batch rows =
+        new BlockCodec(List.of(DataType.INTEGER, DataType.TEXT))
+            .decode(blocks(HEADER + ROWS + "ffff", piece));
+    assertThat(
+            IntStream.range(0, rows.rows())
+                .mapToObj(
+                    row ->
+                        List.of(
+                            rows.column(0).value(row, DataType.INTEGER),
+                            rows.column(1).value(row, DataType.TEXT))))
+        .containsExactly(
+            List.of(new Value.Whole(7), new Value.Text("a\t\\")),
+            List.of(Value.NULL, new Value.Text("")));
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"00", "0001ffffffff", "00027fffffff", "0002fffffffe", "ffff00"})
   void badRowsAreRefused(String rest) {
-    assertThatThrownBy(() -> lines(HEADER + ROWS + rest, 5))
+    assertThatThrownBy(() -> blocks(HEADER + ROWS + rest, 5))
         .isInstanceOf(StowageException.class)
         .hasMessageStartingWith("row 3: ");
   }
 
-  private static String lines(String hex, int piece) {
+  private static byte[] blocks(String hex, int piece) {
     var tuples =
         new PgTupleTranscoder(
             List.of(new Field("n", DataType.INTEGER), new Field("t", DataType.TEXT)));
@@ -42,9 +57,9 @@ class PgTupleTranscoderTest {
     var out = new ByteArrayOutputStream();
     for (int at = 0; at < input.length; at += piece) {
       out.writeBytes(
-          tuples.lines(Arrays.copyOfRange(input, at, Math.min(input.length, at + piece))));
+          tuples.blocks(Arrays.copyOfRange(input, at, Math.min(input.length, at + piece))));
     }
-    tuples.finish();
-    return out.toString(StandardCharsets.UTF_8);
+    out.writeBytes(tuples.finish());
+    return out.toByteArray();
   }
 }

@@ -20,7 +20,7 @@ import java.util.Optional;
 final class ExtendedQueryProtocol {
 
   private static final char STATEMENT = 'S';
-  private static final char PORTAL = 'P';
+  static final char PORTAL = 'P';
 
   /** A client sends its Sync together with its Execute, unless it has more to send first. */
   private static final Duration SYNC_PATIENCE = Duration.ofSeconds(1);
@@ -107,11 +107,16 @@ final class ExtendedQueryProtocol {
   }
 
   void execute(FrontendMessage message) throws IOException {
-    StatementPortal portal = portals.get(message.string());
+    String name = message.string();
+    StatementPortal portal = portals.get(name);
     int limit = message.int32();
     client.session().requireAccepted(portal.statement());
     client.session().beginStep(portal.statement(), () -> syncFollows(), this::upcoming);
-    portal.execute(limit > 0 ? limit : StatementPortal.ALL_ROWS);
+    if (!(name.isEmpty()
+        && portal.mayBeGathered()
+        && new ExecutionGatherer(client, statements, portal).run())) {
+      portal.execute(limit > 0 ? limit : StatementPortal.ALL_ROWS);
+    }
   }
 
   void close(FrontendMessage message) throws IOException {
@@ -197,7 +202,7 @@ final class ExtendedQueryProtocol {
   }
 
   /** What a client declared, or nothing if it left the type to us. */
-  private static Optional<PgType> declaredType(int oid) {
+  static Optional<PgType> declaredType(int oid) {
     if (oid == 0 || oid == PgBaseType.UNKNOWN.oid()) {
       return Optional.empty();
     }

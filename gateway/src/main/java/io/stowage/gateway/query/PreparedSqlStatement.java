@@ -20,6 +20,7 @@ import io.stowage.model.type.PgArrayText;
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.bind.GatheredWriteQuery;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.SqlToken;
@@ -39,6 +40,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A parsed statement. It is bound anew at every execution, to the tables as they are then. */
 final class PreparedSqlStatement {
@@ -62,6 +64,8 @@ final class PreparedSqlStatement {
   /** JDBC rounds or pads the numbers of later runs to these. */
   private int[] announcedScales = {};
 
+  private @Nullable Boolean isGatherable;
+
   PreparedSqlStatement(
       SqlStatement statement, List<Optional<PgType>> declared, SqlTimeZone preparedIn) {
     this.preparedIn = preparedIn;
@@ -84,6 +88,28 @@ final class PreparedSqlStatement {
         Stream.concat(declared.stream(), Stream.generate(Optional::<PgType>empty))
             .limit(Math.max(used, declared.size()))
             .toList();
+  }
+
+  /** The same text, as another Parse message would prepare it now. */
+  PreparedSqlStatement declaring(List<Optional<PgType>> types, ClientSession session) {
+    return new PreparedSqlStatement(statement, types, session.timeZone());
+  }
+
+  /** Whether its executions may be one job with those of other statements that have its text. */
+  boolean mayBeGathered(ClientSession session) {
+    if (isGatherable == null) {
+      isGatherable = GatheredWriteQuery.accepts(statement);
+    }
+    return isGatherable && session.timeZone().equals(preparedIn);
+  }
+
+  /** Whether {@link #parameters} can read these values without describing the statement. */
+  boolean knowsTypesOf(List<Optional<ByteBuffer>> values, ValueFormatCodes formats) {
+    // A binary value needs a type. If the client declared none, it used the inferred one.
+    return parameterTypes.isPresent()
+        || IntStream.range(0, Math.min(values.size(), declared.size()))
+            .noneMatch(
+                i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
   }
 
   SqlStatement statement() {
@@ -229,11 +255,7 @@ final class PreparedSqlStatement {
               .formatted(values.size(), declared.size()));
     }
     formats.requireFor(values.size());
-    // A binary value needs a type. If the client declared none, it used the inferred one.
-    boolean inferred =
-        IntStream.range(0, values.size())
-            .anyMatch(
-                i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
+    boolean inferred = !knowsTypesOf(values, formats);
     List<PgType> types =
         parameterTypes.orElseGet(
             () ->

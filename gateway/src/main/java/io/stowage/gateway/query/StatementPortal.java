@@ -65,6 +65,26 @@ final class StatementPortal implements AutoCloseable {
     return prepared.statement();
   }
 
+  PreparedSqlStatement prepared() {
+    return prepared;
+  }
+
+  /** Whether it has yet to run, and may do so in one job with the executions that follow. */
+  boolean mayBeGathered() {
+    return !executed
+        && reply == null
+        && client.session().inTransaction()
+        && pathAtBind.equals(client.session().searchPath())
+        && prepared.mayBeGathered(client.session());
+  }
+
+  /** Gives its parameters to a caller that runs the statement in its place. */
+  List<ParameterValue> handOver() {
+    executed = true;
+    reply = new StatementReply.Done(CommandTag.of(ran, 0));
+    return parameters;
+  }
+
   boolean isQuery() {
     return prepared.statement() instanceof SqlStatement.Select;
   }

@@ -90,6 +90,19 @@ public final class AnalyzedQuery {
                 context.wholeRows.bind(() -> new RowChangeBinder(context, change, target).bind())));
   }
 
+  /** See {@link RowChangeBinder#countChanges}. */
+  public static AnalyzedQuery countsOf(
+      RowChangeSyntax change, Table target, BindingEnvironment environment) {
+    StatementBindingContext context =
+        new StatementBindingContext(environment, change.target().resolution());
+    return new AnalyzedQuery(
+        context,
+        context.orders.bind(
+            () ->
+                context.wholeRows.bind(
+                    () -> new RowChangeBinder(context, change, target).countChanges())));
+  }
+
   public static UniqueKeyEffects keyEffectsOf(
       RowChangeSyntax change, Table target, BindingEnvironment environment) {
     return new RowChangeBinder(

@@ -82,4 +82,9 @@ public record BindingEnvironment(
     long micros = ChronoUnit.MICROS.between(Instant.EPOCH, time);
     return new Literal(new Value.Whole(micros), DataType.TIMESTAMPTZ);
   }
+
+  /** Present if several executions of a write are bound at once. */
+  Optional<GatheredParameters> gathered() {
+    return parameters instanceof GatheredParameters all ? Optional.of(all) : Optional.empty();
+  }
 }

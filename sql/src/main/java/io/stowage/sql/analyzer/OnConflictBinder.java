@@ -50,6 +50,9 @@ final class OnConflictBinder {
   private final List<TableConstraint> arbiters;
   private Expr recursLater = Literal.FALSE;
 
+  /** The column by which the latest {@link ProposedRows} are ordered first, if any. */
+  private Optional<Column> position;
+
   /** Rows of the table's fields. Their plan may have other columns too. */
   record ProposedRows(LogicalPlan plan, List<Column> row) {}
 
@@ -73,7 +76,18 @@ final class OnConflictBinder {
             .readings()
             .writingOutputs(() -> inserted.complete(plan, query.fields()));
     order = query.order();
+    position = order.keys().stream().findFirst().map(SortKey::column);
     arbiters = findArbiters(upsert, change.target());
+  }
+
+  /** Of gathered executions, the column with each proposed row's position among all. */
+  Column position() {
+    return position.orElseThrow();
+  }
+
+  /** The columns of the proposed rows, one for each field. */
+  List<Column> row() {
+    return row;
   }
 
   List<TableConstraint> arbiters() {
@@ -142,6 +156,7 @@ final class OnConflictBinder {
             Optional.of(
                 new RecursiveRows.Rounds(
                     first, next, previous, Optional.empty(), Optional.empty())));
+    position = position.map(_ -> all.columns().get(row.size()));
     return new ProposedRows(
         LogicalPlan.of(new Filter(all.columns().getLast()), LogicalPlan.of(all)),
         all.columns().subList(0, row.size()));

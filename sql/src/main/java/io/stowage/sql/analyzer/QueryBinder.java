@@ -1,11 +1,14 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Unnest;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.SetOperationPlanner;
 import io.stowage.sql.planbuilder.ValuesAndSeriesPlanner;
@@ -190,6 +193,9 @@ record QueryBinder(StatementBindingContext context) {
   }
 
   private BoundQuery values(QueryBody.ValuesList values, NameScope outer, List<Field> targets) {
+    if (context.environment.gathered().isPresent()) {
+      return gatheredValues(values, outer, targets, context.environment.gathered().get());
+    }
     ExpressionBinder cells =
         new ExpressionBinder(
             context, outer.nested(FromClauseNamespace.empty(), ClauseContext.plain("VALUES")));
@@ -221,6 +227,48 @@ record QueryBinder(StatementBindingContext context) {
     context.subqueries.noteValuesList(list.plan());
     return BoundQuery.orderedByRest(
         list,
+        IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
+        RelationOrder.Ties.NONE);
+  }
+
+  /** The rows that all executions of an INSERT propose, in their order. */
+  private BoundQuery gatheredValues(
+      QueryBody.ValuesList values,
+      NameScope outer,
+      List<Field> targets,
+      GatheredParameters gathered) {
+    int width = values.rows().getFirst().fields().size();
+    if (width > targets.size()
+        || values.rows().stream().anyMatch(row -> row.fields().size() != width)) {
+      throw gathered.cutAt(0);
+    }
+    // Unlike in VALUES, a random value is computed for each row here.
+    ExpressionBinder cells =
+        new ExpressionBinder(
+            context, outer.nested(FromClauseNamespace.empty(), ClauseContext.plain("INSERT")));
+    List<Expr> row =
+        IntStream.range(0, width)
+            .mapToObj(
+                cell ->
+                    gathered.liftCell(
+                        context.ids,
+                        number ->
+                            cells
+                                .assigned(
+                                    values.rows().get(number).fields().get(cell), targets.get(cell))
+                                .value()))
+            .toList();
+    LogicalPlan table = gathered.takeTable(context.ids);
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, table);
+    List<BoundExpression> fields = new ArrayList<>();
+    for (Expr cell : row) {
+      fields.add(
+          BoundExpression.of(
+              cell instanceof Literal ? cell : plan.column(cell), targets.get(fields.size())));
+    }
+    fields.add(BoundExpression.of(table.columns().getLast()));
+    return BoundQuery.orderedByRest(
+        new RelationPlan(plan.build(), fields),
         IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
         RelationOrder.Ties.NONE);
   }

@@ -1,13 +1,17 @@
 package io.stowage.sql.analyzer;
 
+import com.google.common.base.Suppliers;
 import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
@@ -22,6 +26,7 @@ import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.WindowPlanner;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.RowChangeSyntax;
 import io.stowage.sql.syntax.RowChangeSyntax.Action;
 import io.stowage.sql.syntax.RowChangeSyntax.Verb;
@@ -32,10 +37,14 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -79,6 +88,8 @@ final class RowChangeBinder {
   private final List<Expr> proposedRow;
   private final Optional<OnConflictBinder> upsert;
   private final IdentityHashMap<WhenClause, List<Expr>> newRows = new IdentityHashMap<>();
+  private final Supplier<Expr> firstClauseThatFits =
+      Suppliers.memoize(this::bindFirstClauseThatFits);
 
   RowChangeBinder(StatementBindingContext context, RowChangeSyntax change, Table table) {
     this.context = context;
@@ -130,9 +141,17 @@ final class RowChangeBinder {
     conditions =
         change
             .condition()
-            .map(it -> new ExpressionBinder(context, matchedScope).condition(it).conjuncts())
+            .map(it -> condition(new ExpressionBinder(context, matchedScope), it).conjuncts())
             .orElse(arbiters.isEmpty() ? List.of() : conflictIn(arbiters.getFirst()));
     equalities = TargetKeyEqualities.of(conditions, oldRow, source.plan().columns());
+  }
+
+  private Expr condition(ExpressionBinder binder, ExpressionSyntax written) {
+    return forEachExecution(() -> List.of(binder.condition(written))).getFirst();
+  }
+
+  private List<Expr> forEachExecution(Supplier<List<Expr>> bind) {
+    return context.environment.gathered().map(all -> all.lift(context.ids, bind)).orElseGet(bind);
   }
 
   private List<Expr> conflictIn(TableConstraint arbiter) {
@@ -211,6 +230,21 @@ final class RowChangeBinder {
     return BoundQuery.of(plan.select(fields), names);
   }
 
+  /** Of gathered executions, each position that changes any rows, and their number. */
+  BoundQuery countChanges() {
+    LogicalPlanBuilder plan = joined();
+    Column position =
+        upsert.map(OnConflictBinder::position).orElseGet(() -> plan.build().columns().getLast());
+    if (upsert.isPresent()) {
+      var _ = merged(plan);
+    }
+    Column count = context.ids.fresh("count", DataType.BIGINT);
+    var call =
+        new AggregateCall(count, AggregateFunction.COUNT, Optional.empty(), Optional.empty());
+    plan.add(new Aggregate(List.of(position), List.of(call), Optional.empty(), List.of()));
+    return BoundQuery.of(RelationPlan.of(plan.build()), List.of(position.name(), count.name()));
+  }
+
   UniqueKeyEffects keyEffects() {
     Set<Integer> updated = new HashSet<>();
     boolean insertsSourceKeys = equalities.areWholeCondition();
@@ -239,6 +273,22 @@ final class RowChangeBinder {
           .extend(List.of(new Project.Assignment(rowId, Literal.nullOf(rowId.type()))));
     }
 
+    if (context.environment.gathered().isPresent()) {
+      // This binds the clauses, whose parameters the join must bring.
+      var all =
+          new GatheredRowChange(
+              context.ids,
+              context.environment.gathered().get(),
+              table,
+              oldRow,
+              keyEffects().updatedFields());
+      if (upsert.isEmpty()) {
+        return all.matches(targetScan, conditions);
+      }
+      var _ = firstClauseThatFits.get();
+      return new LogicalPlanBuilder(context.ids, all.proposals(source.plan(), upsert.get()))
+          .join(JoinKind.LEFT, targetScan, conditions);
+    }
     if (asksOnlyForAMatch()) {
       return new LogicalPlanBuilder(context.ids, targetScan)
           .join(JoinKind.SEMI, source.plan(), conditions);
@@ -284,7 +334,7 @@ final class RowChangeBinder {
 
   /** Keeps the rows on which a clause acts, and returns the outputs that follow the row id. */
   private List<Expr> merged(LogicalPlanBuilder plan) {
-    Column chosen = plan.column(firstClauseThatFits(), "clause");
+    Column chosen = plan.column(firstClauseThatFits.get(), "clause");
     if (!actsOnAll(true) || (change.has(Action.INSERT) && !actsOnAll(false))) {
       plan.filter(List.of(ConditionalFunctionResolver.isNotNull(chosen)));
     }
@@ -337,12 +387,13 @@ final class RowChangeBinder {
   }
 
   /** The position of that clause, or NULL if there is none or it does nothing. */
-  private Expr firstClauseThatFits() {
+  private Expr bindFirstClauseThatFits() {
     List<Expr> tests = new ArrayList<>();
     List<Expr> positions = new ArrayList<>();
     for (WhenClause clause : change.clauses()) {
 
-      Expr condition = clause.condition().map(binderOf(clause)::condition).orElse(Literal.TRUE);
+      Expr condition =
+          clause.condition().map(it -> condition(binderOf(clause), it)).orElse(Literal.TRUE);
       positions.add(
           clause.action() == Action.NOTHING
               ? Literal.nullOf(DataType.BIGINT)
@@ -376,8 +427,7 @@ final class RowChangeBinder {
   }
 
   private List<Expr> bindNewRow(WhenClause clause) {
-    Map<Integer, Expr> assigned =
-        new SetClauseBinder(binderOf(clause), table, clause.action()).bind(clause.assignments());
+    Map<Integer, Expr> assigned = assignments(clause);
     // Inserted rows have their keys from the source, so updated rows take theirs from there too.
     Map<Integer, Expr> fromSource =
         change.has(Action.INSERT) ? equalities.sourceValues() : Map.of();
@@ -391,6 +441,20 @@ final class RowChangeBinder {
       row.add(assigned.getOrDefault(row.size(), otherwise));
     }
     return row;
+  }
+
+  private Map<Integer, Expr> assignments(WhenClause clause) {
+    var binder = new SetClauseBinder(binderOf(clause), table, clause.action());
+    SortedMap<Integer, Expr> assigned = new TreeMap<>();
+    Iterator<Expr> values =
+        forEachExecution(
+                () -> {
+                  assigned.putAll(binder.bind(clause.assignments()));
+                  return List.copyOf(assigned.values());
+                })
+            .iterator();
+    assigned.replaceAll((_, _) -> values.next());
+    return assigned;
   }
 
   private ExpressionBinder binderOf(WhenClause clause) {

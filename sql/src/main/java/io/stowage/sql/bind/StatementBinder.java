@@ -22,6 +22,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.analyzer.GatheredParameters;
 import io.stowage.sql.analyzer.UniqueKeyEffects;
 import io.stowage.sql.analyzer.UntypedReadings;
 import io.stowage.sql.lexer.SqlToken;
@@ -97,7 +98,10 @@ public record StatementBinder(
   }
 
   private LogicalQuery normalized(SqlStatement.Planned statement, List<ParameterValue> parameters) {
-    LogicalQuery plan = planWithOneTypeEach(statement, parameters);
+    return normalized(planWithOneTypeEach(statement, parameters));
+  }
+
+  LogicalQuery normalized(LogicalQuery plan) {
     try {
       LogicalQuery normal = PlanNormalizer.normalize(plan, onFilteredView);
       PlanComplexityLimit.check(normal);
@@ -132,6 +136,15 @@ public record StatementBinder(
           .orElseThrow(() -> e);
     }
     return planWithFirstTypes(statement, terms, firstTypes(parameters, readings)).orElse(eachAnew);
+  }
+
+  /** Whether each parameter is read as one type, so that its values can be bound as they are. */
+  boolean readsEachAsOneType(SqlStatement.Planned statement, List<ParameterValue> parameters) {
+    UntypedReadings readings = new UntypedReadings(false);
+    var _ =
+        ExampleConstants.describing(
+            () -> plan(statement, observed(parameters, readings, false), readings));
+    return firstTypes(parameters, readings).isEmpty();
   }
 
   private static List<BoundExpression> observed(
@@ -351,7 +364,7 @@ public record StatementBinder(
   private static LogicalQuery withClientErrors(SqlToken start, Supplier<LogicalQuery> analysis) {
     try {
       return start.locateErrors(analysis);
-    } catch (StowageException e) {
+    } catch (StowageException | GatheredParameters.Cut e) {
       throw e;
     } catch (StackOverflowError e) {
       throw start.error(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP);
@@ -369,7 +382,7 @@ public record StatementBinder(
         : new LayoutBinder(table.fields(), cluster).positions(columns);
   }
 
-  private static BoundExpression term(ParameterValue parameter) {
+  static BoundExpression term(ParameterValue parameter) {
     return switch (parameter) {
       case ParameterValue.Untyped(Optional<String> text) -> BoundExpression.Untyped.of(text);
       case ParameterValue.Described(PgType _, String text) ->

@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stowage.columns.text.FastValueParser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.Interval;
+import io.stowage.model.type.NumericType;
 import io.stowage.model.type.PgArrayText;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
@@ -14,6 +16,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -74,39 +77,51 @@ public final class PgBinaryFormat {
     if (type.isArray()) {
       return UTF_8.encode(PgArrayText.format(elementsAsText(type, bytes)));
     }
+    if (type.is(PgBaseType.JSONB) && (!bytes.hasRemaining() || bytes.get() != JSONB_VERSION)) {
+      throw malformed(type);
+    }
+    if (type.dataType().isText()) {
+      return bytes;
+    }
+    return type.is(PgBaseType.NUMERIC)
+        ? UTF_8.encode(ValueTextFormat.format(NumericType.PLAIN, toValue(type, bytes)))
+        : text(type, toValue(type, bytes));
+  }
+
+  /** The value, which may be outside the range, the length or the precision of its type. */
+  public static Value toValue(PgType type, ByteBuffer bytes) {
+    if (type.isArray()) {
+      return ValueTextFormat.parse(
+          new ArrayType(type.element().dataType()), ClientText.decode(toText(type, bytes)));
+    }
     if (!type.dataType().isText() && type.size() > 0 && bytes.remaining() != type.size()) {
       throw malformed(type);
     }
     return switch (type.base()) {
-      case TEXT, BPCHAR, VARCHAR, CHAR, NAME, UNKNOWN, JSON -> bytes;
-      case JSONB -> {
-        if (!bytes.hasRemaining() || bytes.get() != JSONB_VERSION) {
-          throw malformed(type);
-        }
-        yield bytes;
-      }
+      case TEXT, BPCHAR, VARCHAR, CHAR, NAME, UNKNOWN, JSON, JSONB ->
+          new Value.Text(ClientText.decode(toText(type, bytes)));
       case TIME -> {
         long micros = bytes.getLong();
         if (micros < 0 || micros > Interval.MICROS_PER_DAY) {
           throw malformed(type);
         }
-        yield text(type, new Value.Whole(micros));
+        yield new Value.Whole(micros);
       }
       case INTERVAL -> {
         long micros = bytes.getLong();
         int days = bytes.getInt();
-        yield text(type, new Interval(bytes.getInt(), days, micros).value());
+        yield new Interval(bytes.getInt(), days, micros).value();
       }
-      case BOOL -> text(type, Value.of(bytes.get() != 0));
-      case INT2 -> text(type, new Value.Whole(bytes.getShort()));
-      case INT4, DATE -> text(type, whole(type, bytes.getInt()));
-      case UUID, BYTEA -> text(type, remainderOf(bytes));
-      case INT8, TIMESTAMP, TIMESTAMPTZ -> text(type, whole(type, bytes.getLong()));
+      case BOOL -> Value.of(bytes.get() != 0);
+      case INT2 -> new Value.Whole(bytes.getShort());
+      case INT4, DATE -> whole(type, bytes.getInt());
+      case UUID, BYTEA -> remainderOf(bytes);
+      case INT8, TIMESTAMP, TIMESTAMPTZ -> whole(type, bytes.getLong());
       case OID, REGCLASS, REGTYPE, REGPROC, REGNAMESPACE, REGROLE ->
-          text(type, new Value.Whole(Integer.toUnsignedLong(bytes.getInt())));
-      case FLOAT4 -> text(type, new Value.Real(bytes.getFloat()));
-      case FLOAT8 -> text(type, new Value.Real(bytes.getDouble()));
-      case NUMERIC -> UTF_8.encode(PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type)));
+          new Value.Whole(Integer.toUnsignedLong(bytes.getInt()));
+      case FLOAT4 -> new Value.Real(bytes.getFloat());
+      case FLOAT8 -> new Value.Real(bytes.getDouble());
+      case NUMERIC -> PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type));
       case INT2VECTOR, OIDVECTOR, RECORD -> throw malformed(type);
     };
   }

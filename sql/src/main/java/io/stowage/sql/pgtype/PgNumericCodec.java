@@ -1,12 +1,14 @@
 package io.stowage.sql.pgtype;
 
+import io.stowage.model.type.NumericType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * The binary form of NUMERIC: digits in base 10,000, after their count, the first one's weight, the
@@ -15,6 +17,7 @@ import java.util.stream.IntStream;
 final class PgNumericCodec {
   private static final int DECIMALS_PER_DIGIT = 4;
   private static final BigInteger BASE = BigInteger.valueOf(10_000);
+  private static final int DIGITS_IN_LONG = 4;
   private static final int HEADER_BYTES = 8;
   private static final int SIGN_POSITION = 4;
   private static final int NEGATIVE = 0x4000;
@@ -70,8 +73,8 @@ final class PgNumericCodec {
     return bytes.array();
   }
 
-  /** The number's text, or nothing if the bytes are no number. */
-  static Optional<String> decode(ByteBuffer bytes) {
+  /** Empty if the bytes are no number. */
+  static Optional<Value> decode(ByteBuffer bytes) {
     if (bytes.remaining() < HEADER_BYTES) {
       return Optional.empty();
     }
@@ -80,21 +83,24 @@ final class PgNumericCodec {
     int sign = bytes.getChar();
     int scale = bytes.getChar();
     if (count == 0 && !bytes.hasRemaining() && SPECIAL.containsKey(sign)) {
-      return Optional.of(SPECIAL.get(sign));
+      return Optional.of(ValueTextFormat.parse(NumericType.PLAIN, SPECIAL.get(sign)));
     }
     if (bytes.remaining() != Short.BYTES * count
         || (sign != 0 && sign != NEGATIVE)
-        || IntStream.of(count, Math.abs(weight), scale / DECIMALS_PER_DIGIT)
-            .anyMatch(digits -> digits > MAX_DIGITS)) {
+        || Math.max(Math.max(count, Math.abs(weight)), scale / DECIMALS_PER_DIGIT) > MAX_DIGITS) {
       return Optional.empty();
     }
-    BigInteger whole = BigInteger.ZERO;
+    long leading = 0;
+    for (int digit = 0; digit < Math.min(count, DIGITS_IN_LONG); digit++) {
+      leading = leading * 10_000 + bytes.getChar();
+    }
+    BigInteger whole = BigInteger.valueOf(leading);
     while (bytes.hasRemaining()) {
       whole = whole.multiply(BASE).add(BigInteger.valueOf(bytes.getChar()));
     }
     BigDecimal magnitude =
         new BigDecimal(whole, (count - weight - 1) * DECIMALS_PER_DIGIT)
             .setScale(scale, RoundingMode.DOWN);
-    return Optional.of((sign == NEGATIVE ? magnitude.negate() : magnitude).toPlainString());
+    return Optional.of(new Value.Exact(sign == NEGATIVE ? magnitude.negate() : magnitude));
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.sql.pgtype;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ final class PgNumericCodecTest {
     assertThat(ByteConverter.numeric(PgNumericCodec.encode(value.toPlainString())))
         .isEqualTo(value);
     assertThat(PgNumericCodec.decode(ByteBuffer.wrap(ByteConverter.numeric(value))))
-        .contains(value.toPlainString());
+        .contains(new Value.Exact(value));
   }
 
   @ParameterizedTest
@@ -31,6 +32,7 @@ final class PgNumericCodecTest {
     byte[] bytes = PgNumericCodec.encode(text);
 
     assertThat(ByteConverter.numeric(bytes)).isEqualTo(Double.valueOf(text));
-    assertThat(PgNumericCodec.decode(ByteBuffer.wrap(bytes))).contains(text);
+    assertThat(PgNumericCodec.decode(ByteBuffer.wrap(bytes)))
+        .contains(new Value.Real(Double.parseDouble(text)));
   }
 }

@@ -1,0 +1,7 @@
+name: freight
+profile: freight
+macro-paths: [macros]
+flags:
+  send_anonymous_usage_stats: false
+models:
+  +persist_docs: {relation: true, columns: true}

@@ -1,0 +1,97 @@
+"""Has dbt build a project on Stowage and on PostgreSQL for two days, and compares the tables.
+
+Arguments: Stowage's URL, PostgreSQL's URL, an empty folder.
+"""
+
+import json
+import os
+import shutil
+import sys
+from pathlib import Path
+from typing import Any
+from urllib.parse import urlparse
+
+os.environ.update(DO_NOT_TRACK="1", DBT_SEND_ANONYMOUS_USAGE_STATS="false")
+
+import psycopg2
+from dbt.cli.main import dbtRunner
+
+HERE = Path(__file__).parent
+DAYS = {
+    1: """INSERT INTO raw.scans SELECT i % 60000, i % 4, '2024-01-01 10:00', i % 97 * 0.25, 'n' || i % 3
+          FROM generate_series(1, 120000) i""",
+    2: """INSERT INTO raw.scans SELECT i * 601, i % 5, '2024-01-02 10:00', 1.55, 'new'
+          FROM generate_series(0, 120) i""",
+}
+COMPARED = {
+    **dict.fromkeys(
+        "depots totals contracted by_append by_merge by_delete_insert by_batch by_depot changes_kind by_time".split(),
+        "*",
+    ),
+    "by_check": "depot, region, kg, dbt_valid_to IS NULL",
+}
+
+
+class Target:
+    """A database, and its copy of the project."""
+
+    def __init__(self, url: str, folder: Path, settings: dict[str, Any]) -> None:
+        self.folder, self.settings = folder, settings
+        self.connection = psycopg2.connect(url)
+        self.connection.autocommit = True
+        shutil.copytree(HERE / "project", folder)
+        at = urlparse(url)
+        output = {"type": "stowage", "host": at.hostname, "port": at.port, "dbname": at.path[1:], "threads": 4}
+        output |= {"user": at.username, "password": at.password, "schema": "mart"}
+        (folder / "profiles.yml").write_text(json.dumps({"freight": {"target": "it", "outputs": {"it": output}}}))
+        self.rows("DROP SCHEMA IF EXISTS mart CASCADE; DROP SCHEMA IF EXISTS raw CASCADE; CREATE SCHEMA raw")
+        layout = "PARTITIONED BY HASH (id) SORTED BY (id)" if settings else ""
+        self.rows(f"CREATE TABLE raw.scans (id bigint, depot int, at timestamp, kg numeric(8, 2), note text) {layout}")
+
+    def rows(self, sql: str) -> list[tuple[Any, ...]]:
+        with self.connection.cursor() as cursor:
+            cursor.execute(sql)
+            return sorted(cursor.fetchall(), key=repr) if cursor.description else []
+
+    def dbt(self, *words: str, **variables: Any) -> Any:
+        places = ["--project-dir", str(self.folder), "--profiles-dir", str(self.folder)]
+        return dbtRunner().invoke([*words, "--quiet", "--vars", json.dumps(self.settings | variables), *places])
+
+    def build(self, day: int, *words: str) -> None:
+        period = ["--event-time-start", "2024-01-01", "--event-time-end", f"2024-01-0{day + 1}"]
+        outcome = self.dbt("build", *period, *words, day=day)
+        assert outcome.success, outcome.exception
+
+
+def main() -> None:
+    scratch = Path(sys.argv[3])
+    ours = Target(sys.argv[1], scratch / "ours", {"by_id": "HASH (id)", "order": ["id"]})
+    reference = Target(sys.argv[2], scratch / "reference", {})
+    shutil.copytree(HERE / "reference_macros", reference.folder / "macros")
+    for day, arrivals in DAYS.items():
+        for target in (ours, reference):
+            target.rows(arrivals)
+            target.build(day)
+    for table, columns in COMPARED.items():
+        query = f"SELECT {columns} FROM mart.{table}"
+        assert ours.rows(query) == reference.rows(query) != [], table
+
+    assert ours.rows("SELECT weeks, quarters FROM mart.changes_kind") == [(1, 1)]
+    assert ours.rows("SELECT count(*) FROM pg_indexes WHERE tablename = 'by_depot'") == [(2,)]
+    # A contract's constraints are added after its first build, so only later ones are patches.
+    ours.rows(DAYS[2])
+    assert ours.dbt("run", "--select", "+contracted", day=2).success
+    patched = ours.rows("SELECT DISTINCT target FROM system.jobs WHERE reused_rows > 0 AND target LIKE 'mart.%'")
+    assert {("mart.totals",), ("mart.contracted",)} <= set(patched), patched
+
+    before = ours.rows("SELECT * FROM mart.contracted")
+    broken = ours.dbt("run", "--select", "contracted", day=2, repeats_key=True)
+    assert "duplicate key" in broken.result[0].message, broken
+    assert ours.rows("SELECT * FROM mart.contracted") == before
+
+    assert ours.dbt("docs", "generate", "--no-compile", day=2).success
+    documented = json.loads((ours.folder / "target/catalog.json").read_text())["nodes"]["model.freight.totals"]
+    assert documented["columns"]["id"]["comment"] == "The parcel's number"
+
+
+main()

@@ -1,0 +1,4 @@
+config-version: 2
+name: dbt_stowage
+version: "1.0"
+macro-paths: [macros]

@@ -110,7 +110,7 @@ public final class MultiProcessTestCluster implements AutoCloseable {
     }
   }
 
-  private static List<String> rows(Connection connection, String query) throws SQLException {
+  public static List<String> rows(Connection connection, String query) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(query)) {
       return rows(result);

@@ -73,8 +73,7 @@ record DatedNightStatements(Random random, boolean isTame) {
   /** Adds the jobs that hand on the rows of a query, and returns what has those rows. */
   private String stage(String name, String query, List<String> jobs) {
     String work = "#." + name;
-    // A view cannot read files.
-    switch (random.nextInt(query.contains("read_") ? 1 : 0, 7)) {
+    switch (random.nextInt(0, 7)) {
       case 1 -> jobs.add("CREATE OR REPLACE TABLE %s AS %s".formatted(work, query));
       case 0 -> jobs.add("CREATE OR REPLACE VIEW %s AS %s".formatted(work, query));
       case 2 ->

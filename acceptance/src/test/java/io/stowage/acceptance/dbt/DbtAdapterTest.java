@@ -12,14 +12,15 @@ import org.junit.jupiter.api.io.TempDir;
  */
 final class DbtAdapterTest {
   private static final Path PYTHON =
-      Path.of(System.getenv().getOrDefault("DBT_PYTHON", "../.ci/dbt/bin/python"));
+      Path.of(System.getenv().getOrDefault("DBT_PYTHON", "../.ci/dbt/bin/python")).toAbsolutePath();
 
   @Test
   void aProjectEqualsPostgreSqlsAfterASecondDay(@TempDir Path folder) throws Exception {
     ExternalProcessRun.run("env", PYTHON, "-c", "import dbt.cli.main, psycopg2")
         .require("dbt-core and psycopg2, with their python in DBT_PYTHON,");
     // A build leaves files beside its sources.
-    ExternalProcessRun.run("cp", "-r", "../dbt", folder.resolve("source")).succeeded();
+    ExternalProcessRun.run("cp", "-r", Path.of("../dbt").toAbsolutePath(), folder.resolve("source"))
+        .succeeded();
     ExternalProcessRun.run(
             PYTHON,
             "-m",
@@ -40,7 +41,7 @@ final class DbtAdapterTest {
               "PYTHONPATH=" + folder.resolve("packages"),
               PYTHON,
               "-B",
-              "src/test/resources/io/stowage/acceptance/dbt/two_days.py",
+              Path.of("src/test/resources/io/stowage/acceptance/dbt/two_days.py").toAbsolutePath(),
               cluster.urls().getFirst(),
               postgres.url(),
               folder)

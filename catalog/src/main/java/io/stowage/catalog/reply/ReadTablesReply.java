@@ -1,5 +1,6 @@
 package io.stowage.catalog.reply;
 
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
 import java.util.List;
@@ -22,8 +23,9 @@ public record ReadTablesReply(
     Map<String, String> claimants,
     List<String> expected,
     List<String> hiddenBounds,
-    List<MaterializedTable> materialized) {
+    List<MaterializedTable> materialized,
+    Map<String, UserIdentity> viewOwners) {
   public static final ReadTablesReply NOTHING =
       new ReadTablesReply(
-          List.of(), 0, List.of(), List.of(), Map.of(), List.of(), List.of(), List.of());
+          List.of(), 0, List.of(), List.of(), Map.of(), List.of(), List.of(), List.of(), Map.of());
 }

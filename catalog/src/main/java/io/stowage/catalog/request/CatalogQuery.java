@@ -40,6 +40,7 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.reply.VersionDifference;
+import io.stowage.catalog.reply.VersionsAsOf;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.schema.NameResolution;
@@ -343,6 +344,13 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
       implements CatalogQuery<Optional<VersionDifference>> {
     public static final int MOST_FILES = 20_000;
   }
+
+  /**
+   * The versions that the tables which have these names now had when the history had reached a
+   * serial number, or have now if none is given. It checks no right.
+   */
+  record ReadVersionsAsOf(Optional<Long> serial, List<String> tables)
+      implements CatalogQuery<VersionsAsOf> {}
 
   /** The files of the kept version whose entry has this serial number, in one piece. */
   record ReadKeptManifest(long serial) implements CatalogQuery<Optional<TableManifest>> {}

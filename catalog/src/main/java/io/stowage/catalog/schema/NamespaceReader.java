@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Answers a session's questions about names, views and schemas, and checks its right to read. */
@@ -59,7 +60,8 @@ public record NamespaceReader(Namespace names) {
       List<String> expected,
       List<String> hiddenBounds,
       List<Table> pastTables,
-      List<MaterializedTable> materialized) {}
+      List<MaterializedTable> materialized,
+      Map<String, UserIdentity> viewOwners) {}
 
   /**
    * Finds what a statement names and, for each view that it reads, what the view names. Throws
@@ -143,7 +145,10 @@ public record NamespaceReader(Namespace names) {
         claimants.keySet().stream().filter(accessControl().claims()::isExpected).toList(),
         hiddenBounds,
         pastTables,
-        found.stream().flatMap(name -> materialized(name).stream()).toList());
+        found.stream().flatMap(name -> materialized(name).stream()).toList(),
+        views.stream()
+            .filter(view -> !view.isFunction())
+            .collect(Collectors.toMap(View::name, this::ownerOf, (first, _) -> first)));
   }
 
   /**

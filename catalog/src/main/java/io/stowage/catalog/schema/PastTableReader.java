@@ -6,6 +6,7 @@ import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.reply.HistoryPage;
 import io.stowage.catalog.reply.VersionDifference;
+import io.stowage.catalog.reply.VersionsAsOf;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
@@ -100,6 +101,17 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
                                 .keptVersions()
                                 .difference(
                                     before, after, CatalogQuery.CompareVersions.MOST_FILES)));
+  }
+
+  public VersionsAsOf versionsAsOf(CatalogQuery.ReadVersionsAsOf query) {
+    long serial = query.serial().orElseGet(() -> index().total(HistoryIndex.Total.LAST_SERIAL));
+    Map<String, Long> versions = new HashMap<>();
+    for (String table : query.tables()) {
+      index()
+          .find(currentAt(objects.directory().idOf(table), serial))
+          .ifPresent(entry -> versions.put(table, entry.version()));
+    }
+    return new VersionsAsOf(serial, versions);
   }
 
   /** Nothing is known of the time before a name's oldest entry. */

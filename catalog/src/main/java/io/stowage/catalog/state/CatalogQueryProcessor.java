@@ -165,6 +165,8 @@ final class CatalogQueryProcessor {
           ready(names.objects().history().retention().status(workspaces.memory().capacity()));
       case CatalogQuery.ListEvictableVersions page ->
           ready(names.objects().history().retention().listEvictable(page));
+      case CatalogQuery.ReadVersionsAsOf asOf ->
+          ready(new PastTableReader(names.objects(), UserIdentity.ADMIN).versionsAsOf(asOf));
       case CatalogQuery.CompareVersions compare ->
           ready(new PastTableReader(names.objects(), compare.user()).compare(compare));
       case CatalogQuery.ReadKeptManifest(long serial) ->
@@ -246,7 +248,8 @@ final class CatalogQueryProcessor {
             required.claimants(),
             required.expected(),
             required.hiddenBounds(),
-            required.materialized());
+            required.materialized(),
+            required.viewOwners());
   }
 
   void noteBegun(JobSubmission job) {

@@ -13,9 +13,14 @@ import java.util.TreeMap;
  * @param searchPath that of a new session
  * @param viewInputs the tables and views that each of the cluster's views and functions reads
  * @param views those of them that are not materialized
+ * @param textsOfFileViews the queries of the views that may read files, by name
  */
 public record ClusterNames(
-    String user, String searchPath, Multimap<String, String> viewInputs, Set<String> views) {
+    String user,
+    String searchPath,
+    Multimap<String, String> viewInputs,
+    Set<String> views,
+    Map<String, String> textsOfFileViews) {
   private static final String SEARCH_PATH = "search_path";
 
   /** The path under which a job starts. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,7 +37,8 @@ final class ExternalFileOrder {
   private final Map<Integer, List<String>> urls = new TreeMap<>();
   private final Map<Integer, List<String>> targets = new TreeMap<>();
 
-  ExternalFileOrder(List<ScriptJob> jobs) {
+  /** {@code viewTexts} gives the texts of the views that a job reads. */
+  ExternalFileOrder(List<ScriptJob> jobs, IntFunction<List<String>> viewTexts) {
     for (int job = 0; job < jobs.size(); job++) {
       for (SqlStatement statement : jobs.get(job).statements()) {
         if (StatementEffect.withoutExplain(statement) instanceof SqlStatement.CopyToLocation copy) {
@@ -48,6 +50,7 @@ final class ExternalFileOrder {
     for (int job = 0; job < jobs.size() && !targets.isEmpty(); job++) {
       List<String> own = new ArrayList<>(targets.getOrDefault(job, List.of()));
       jobs.get(job).statements().forEach(statement -> own.addAll(urlsIn(statement.text())));
+      viewTexts.apply(job).forEach(text -> own.addAll(urlsIn(text)));
       if (!own.isEmpty()) {
         urls.put(job, own);
       }

@@ -33,26 +33,18 @@ import java.util.Optional;
  */
 record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<String> settings) {
   /** The name of a column may be among them. */
-  static List<ExternalInput> allOf(ScriptJob job) {
+  static List<ExternalInput> allOf(ScriptJob job, List<String> viewTexts) {
     List<ExternalInput> inputs = new ArrayList<>();
     List<String> settings = new ArrayList<>(Lists.transform(job.settings(), SqlStatement::text));
     for (SqlStatement statement : job.statements()) {
       List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
       List<String> before = List.copyOf(settings);
-      for (int at = 0; at + 1 < tokens.size(); at++) {
-        String function = tokens.get(at).value();
-        if (ExternalTableName.FUNCTIONS.contains(function) && tokens.get(at + 1).is("(")) {
-          String call =
-              statement.text().substring(tokens.get(at).start(), closing(tokens, at + 1).end());
-          inputs.add(
-              new ExternalInput(
-                  call,
-                  IcebergTableReference.allIn(call).stream()
-                      .findFirst()
-                      .filter(_ -> function.equals(ExternalTableName.READ_ICEBERG)),
-                  before));
-        }
-      }
+      inputs.addAll(
+          callsIn(
+              statement instanceof SqlStatement.CopyFromFiles copy
+                  ? copy.reader().toString()
+                  : statement.text(),
+              before));
       for (IcebergTableReference table : ScriptObjectUse.icebergReadsOf(statement)) {
         var call =
             new ExternalTableName(
@@ -66,6 +58,26 @@ record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<
             tokens.get(1).is("local")
                 ? "SET " + statement.text().substring(tokens.get(1).end())
                 : statement.text());
+      }
+    }
+    viewTexts.forEach(text -> inputs.addAll(callsIn(text, List.copyOf(settings))));
+    return inputs;
+  }
+
+  private static List<ExternalInput> callsIn(String text, List<String> before) {
+    List<SqlToken> tokens = TokenCursor.of(text).takeUntil(_ -> false);
+    List<ExternalInput> inputs = new ArrayList<>();
+    for (int at = 0; at + 1 < tokens.size(); at++) {
+      String function = tokens.get(at).value();
+      if (ExternalTableName.FUNCTIONS.contains(function) && tokens.get(at + 1).is("(")) {
+        String call = text.substring(tokens.get(at).start(), closing(tokens, at + 1).end());
+        inputs.add(
+            new ExternalInput(
+                call,
+                IcebergTableReference.allIn(call).stream()
+                    .findFirst()
+                    .filter(_ -> function.equals(ExternalTableName.READ_ICEBERG)),
+                before));
       }
     }
     return inputs;

@@ -50,6 +50,7 @@ final class NightSteps {
   private final ListMultimap<String, NightStep> absentByFile;
   private final Set<String> presentFiles = new HashSet<>();
   private final List<String> turnedFiles;
+  private final ScriptObjectUse objects;
 
   NightSteps(
       NightSeries series,
@@ -79,11 +80,12 @@ final class NightSteps {
 
     var graph = JobDependencyGraph.of(jobs, names, icebergTables, order, series::existedBefore);
     turnedFiles = graph.turnedFiles();
+    objects = graph.objects();
     List<JobDependencyGraph.JobWithDependencies> nodes = graph.steps();
     for (int given : graph.inOrder()) {
       JobDependencyGraph.JobWithDependencies node = nodes.get(members.size());
       Optional<NightStep> old = recorded.get(given);
-      ScriptObjectUse objects = graph.objects();
+
       Map<String, List<SqlStatement>> changes =
           Maps.toMap(
               Sets.filter(objects.changedBy(given), NightSteps::isObject),
@@ -249,5 +251,10 @@ final class NightSteps {
 
   private Optional<NightStep> absentStep(StepId id) {
     return Optional.ofNullable(absent.get(id.step())).filter(_ -> isOwn(id));
+  }
+
+  /** The files and tables outside the cluster that a step reads, also through views. */
+  List<ExternalInput> externalInputsOf(NightMember step) {
+    return ExternalInput.allOf(step.job(), objects.viewTextsOf(step.plan.queried()));
   }
 }

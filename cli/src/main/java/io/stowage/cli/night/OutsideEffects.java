@@ -158,7 +158,7 @@ final class OutsideEffects {
   }
 
   private List<ExternalInput> inputsOf(NightMember step) {
-    return inputs.computeIfAbsent(step, _ -> ExternalInput.allOf(step.job()));
+    return inputs.computeIfAbsent(step, _ -> steps.externalInputsOf(step));
   }
 
   /** Lists the inputs of all steps that are done, several at a time. */

@@ -28,8 +28,10 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
@@ -92,10 +94,21 @@ public final class RetryingJobSubmitter implements AutoCloseable {
               ObjectNames.of(rows.getString(1), rows.getString(2) + ObjectNames.FUNCTION_MARK));
         }
       }
+      Map<String, String> texts = new HashMap<>();
+      try (ResultSet rows =
+          statement.executeQuery(
+"""
+SELECT nspname, relname, pg_get_viewdef(c.oid)
+FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) {
+        while (rows.next()) {
+          texts.put(ObjectNames.of(rows.getString(1), rows.getString(2)), rows.getString(3));
+        }
+      }
       try (ResultSet path = statement.executeQuery("SHOW search_path")) {
         path.next();
         return new ClusterNames(
-            connection.getMetaData().getUserName(), path.getString(1), inputs, views);
+            connection.getMetaData().getUserName(), path.getString(1), inputs, views, texts);
       }
     }
   }

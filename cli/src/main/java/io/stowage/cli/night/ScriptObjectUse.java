@@ -39,6 +39,7 @@ final class ScriptObjectUse {
   private final IcebergIdentities icebergTables;
   private final SetMultimap<String, String> viewInputs = HashMultimap.create();
   private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
+  private final SetMultimap<String, String> viewTexts = HashMultimap.create();
   private final SetMultimap<String, String> otherNames = HashMultimap.create();
   private final Set<String> undropped = new TreeSet<>();
 
@@ -52,6 +53,7 @@ final class ScriptObjectUse {
     this.icebergTables = icebergTables;
     cluster.viewInputs().forEach(this::link);
     expanded.addAll(cluster.views());
+    cluster.textsOfFileViews().forEach(viewTexts::put);
     for (ScriptJob job : night) {
       String path = cluster.searchPathOf(job);
       List<Readings> statements = new ArrayList<>();
@@ -144,6 +146,11 @@ final class ScriptObjectUse {
     return read;
   }
 
+  /** The texts of the views among some objects, as far as they may name files. */
+  List<String> viewTextsOf(Collection<String> objects) {
+    return objects.stream().flatMap(name -> viewTexts.get(name).stream()).toList();
+  }
+
   Set<String> changedBy(int job) {
     Set<String> changed = new TreeSet<>();
     readingsOf(job).forEach(statement -> changed.addAll(changes(statement)));
@@ -226,6 +233,7 @@ final class ScriptObjectUse {
     for (SqlStatement statement : readings) {
       if (statement instanceof SqlStatement.CreateView create) {
         expanded.add(create.view());
+        viewTexts.put(create.view(), create.text());
         readings.stream().flatMap(this::reads).forEach(input -> link(create.view(), input));
       } else if (statement instanceof SqlStatement.CreateTableAs create
           && create.materializing().isPresent()

@@ -87,6 +87,7 @@ enum StatementEffect {
           SqlStatement.CreateTableAs _,
           SqlStatement.CreateView _,
           SqlStatement.Insert _,
+          SqlStatement.CopyFromFiles _,
           SqlStatement.ChangeRows _,
           SqlStatement.Truncate _,
           SqlStatement.DropTable _,

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -445,7 +446,7 @@ final class JobDependencyGraphTest {
     for (int file = 0; file < files.length; file++) {
       jobs.addAll(JobFileParser.parse(file + ".sql", "/" + file, files[file]));
     }
-    var cluster = new ClusterNames("ana", "public", views, views.keySet());
+    var cluster = new ClusterNames("ana", "public", views, views.keySet(), Map.of());
     return JobDependencyGraph.of(jobs, cluster, identityOf, order, "t"::equals);
   }
 

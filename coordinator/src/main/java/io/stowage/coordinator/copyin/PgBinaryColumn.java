@@ -42,7 +42,8 @@ final class PgBinaryColumn {
   void append(ByteBuffer in, int length) {
     int at = in.position();
     if (field.type().isText() && !field.type().equals(DataType.JSONB)) {
-      ((TextVectorBuilder) values).append(in.array(), at, at + length);
+      ((TextVectorBuilder) values)
+          .append(in.array(), in.arrayOffset() + at, in.arrayOffset() + at + length);
     } else {
       Value value = PgBinaryFormat.toValue(type, in.slice(at, length));
       values.append(

@@ -76,8 +76,8 @@ record CopyFolder(ObjectStore store, String url) {
   /** The ids in the names of the files that COPYs have written, in order. */
   List<String> partIds() {
     return files().stream()
-        .filter(FolderMarkers::isPartOfCopy)
-        .map(name -> name.split("-", 3)[1])
+        .filter(FolderMarkers::isOwnPart)
+        .map(path -> ExternalUrls.nameOf(path).split("-", 3)[1])
         .distinct()
         .sorted()
         .toList();
@@ -91,14 +91,14 @@ record CopyFolder(ObjectStore store, String url) {
           url + " is a file; name a folder, or a file that has the ending of the format");
     }
     for (String path : files()) {
-      if (!mayReplace || !FolderMarkers.isPartOfCopy(path)) {
+      if (!mayReplace || !FolderMarkers.isOwnPart(path)) {
         throw new StowageException(
             SqlState.DUPLICATE_OBJECT,
             "the folder %s already has the file %s; %s"
                 .formatted(
                     url,
                     path,
-                    FolderMarkers.isPartOfCopy(path)
+                    FolderMarkers.isOwnPart(path)
                         ? "name an empty folder, or add the option OVERWRITE"
                         : "name an empty folder, since COPY replaces only files that it wrote"));
       }

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.external;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
@@ -85,7 +86,11 @@ public final class CopyToSink implements ExternalSink {
     }
     this.staged =
         StagedFolder.of(folder, id)
-            .filter(_ -> !copy.isSingleFile() && !store.isFolder(copy.url()));
+            .filter(
+                _ ->
+                    !copy.isSingleFile()
+                        && copy.partitionBy().isEmpty()
+                        && !store.isFolder(copy.url()));
   }
 
   @Override
@@ -120,7 +125,10 @@ public final class CopyToSink implements ExternalSink {
                 ? FolderMarkers.markOf(csv.delimiter()) + copy.suffix()
                 : copy.suffix(),
             false,
-            firstLine);
+            firstLine,
+            copy.partitionBy().stream()
+                .map(Lists.transform(target.columns(), ExternalColumn::name)::indexOf)
+                .toList());
   }
 
   @Override
@@ -209,7 +217,15 @@ public final class CopyToSink implements ExternalSink {
   public void discardPending() {
     staged.ifPresent(it -> ConcurrentFileActions.cleanUp(it::discard));
     if (!copy.isSingleFile()) {
-      ConcurrentFileActions.cleanUp(() -> store.discardPending(folder.partPrefix(id)));
+      ConcurrentFileActions.cleanUp(
+          () -> {
+            if (copy.partitionBy().isEmpty()) {
+              store.discardPending(folder.partPrefix(id));
+            } else {
+              store.discardPendingAtAnyDepth(
+                  folder.partPrefix(id), Lists.transform(files, WrittenObject::url));
+            }
+          });
     }
   }
 }

@@ -109,6 +109,19 @@ final class ExternalFileLister {
     return files;
   }
 
+  /** As {@link #list}, but a URL without files is no error. */
+  static List<StoredObject> listIfAny(
+      Location location, String url, PinnedFiles pinned, LongSupplier nanos) {
+    try {
+      return CancellableIo.call(() -> list(location, List.of(url), pinned, nanos));
+    } catch (StowageException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE) {
+        throw e;
+      }
+      return List.of();
+    }
+  }
+
   /**
    * The files in some subfolders of a URL, which may be none. They are pinned as by {@link #list}.
    */

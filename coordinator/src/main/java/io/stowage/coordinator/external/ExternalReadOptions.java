@@ -112,8 +112,7 @@ record ExternalReadOptions(
   }
 
   /** Parses a list such as {@code id BIGINT, "Name"}, and adds the types in it to {@code types}. */
-  private static List<String> namesIn(
-      ExternalTableName call, String option, Map<String, DataType> types) {
+  static List<String> namesIn(ExternalTableName call, String option, Map<String, DataType> types) {
     if (call.option(option).isEmpty()) {
       return List.of();
     }

@@ -2,6 +2,7 @@ package io.stowage.coordinator.external;
 
 import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
+import io.stowage.model.external.Location;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
@@ -21,6 +22,14 @@ public interface ExternalTable {
   default void prepareFor(List<Scan> scans) {}
 
   ExternalSource source();
+
+  /** The location of its {@link #source}. */
+  default Location location() {
+    return source().location();
+  }
+
+  /** Frees what {@link #source} has had to hold. No task can read it after that. */
+  default void release() {}
 
   /**
    * Whether a plan may rely on something that only reading the files proves: their buckets, their

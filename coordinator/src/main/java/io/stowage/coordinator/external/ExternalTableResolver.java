@@ -18,6 +18,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -43,16 +44,18 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Opens the external tables that one attempt names, with the rights of its user, and keeps them so
- * that all its scans of one see the same files. For one thread.
+ * Opens the external tables that one attempt names, with the rights of its user or of a view's
+ * owner, and keeps them so that all its scans of one see the same files. For one thread.
  */
 public final class ExternalTableResolver {
   private static final int MOST_NOTICES = 100;
 
   private final Supplier<List<UsableLocation>> locations;
+  private final Function<String, List<UsableLocation>> locationsOfView;
   private final Map<String, ExternalTable> opened = new HashMap<>();
   private final Map<String, IcebergAppendTarget> appendTargets = new HashMap<>();
   private final PinnedTables pinned = new PinnedTables();
+  private final Map<Location, PostgresSnapshot> snapshots = new HashMap<>();
 
   /** By endpoint, since two stores may each have a bucket of one name. */
   private final Map<Optional<String>, PinnedFiles> listings = new HashMap<>();
@@ -60,11 +63,19 @@ public final class ExternalTableResolver {
   private List<Scan> scans = List.of();
   private Optional<NightListing> listing = Optional.empty();
   private Supplier<Set<String>> hiddenFiles = Set::of;
+  private Optional<List<StoredObject>> onlyFiles = Optional.empty();
   private boolean trustsClaims = true;
   private boolean limitsTime = true;
 
   /** The locations are asked for only if a statement needs one. */
-  public ExternalTableResolver(Catalog catalog, UserIdentity user) {
+  public ExternalTableResolver(
+      Catalog catalog, UserIdentity user, Map<String, UserIdentity> viewOwners) {
+    Map<UserIdentity, List<UsableLocation>> byOwner = new HashMap<>();
+    this.locationsOfView =
+        view ->
+            byOwner.computeIfAbsent(
+                Objects.requireNonNull(viewOwners.get(view)),
+                owner -> catalog.call(new CatalogQuery.ListLocations(owner)));
     this.locations = Suppliers.memoize(() -> catalog.call(new CatalogQuery.ListLocations(user)));
   }
 
@@ -88,9 +99,21 @@ public final class ExternalTableResolver {
     return ExternalTableName.parse(name)
         .map(
             call ->
-                listing.isPresent() && !call.function().equals(ExternalTableName.READ_ICEBERG)
+                listing.isPresent() && !ExternalTableName.takesNames(call.function())
                     ? listing.get().list(name, locationOf(call), urlsOf(call), clockFor(call))
                     : opened.computeIfAbsent(name, _ -> open(call)).table());
+  }
+
+  /** Has every call that is opened from now on read just these files, which its URL has had. */
+  public void readOnly(List<StoredObject> files) {
+    onlyFiles = Optional.of(files);
+    limitsTime = false;
+  }
+
+  /** The files that a call would read now, however long they take to list. There may be none. */
+  public List<StoredObject> listFiles(ExternalTableName call) {
+    return ExternalFileLister.listIfAny(
+        locationOf(call), urlsOf(call).getFirst(), new PinnedFiles(), ListingLimit.UNTIMED);
   }
 
   /** Has files only listed from now on, so a statement can be bound but not planned. */
@@ -129,23 +152,28 @@ public final class ExternalTableResolver {
 
   /** Throws unless the table's location grants the privilege. */
   public IcebergTableName icebergTable(IcebergTableReference table, Privilege privilege) {
+    return new IcebergTableName(
+        locationNamed(table.location(), table.toString(), privilege), table.path());
+  }
+
+  private Location locationNamed(String name, String table, Privilege privilege) {
     UsableLocation usable =
         locations.get().stream()
-            .filter(each -> each.location().name().equals(table.location()))
+            .filter(each -> each.location().name().equals(name))
             .findAny()
             .orElseThrow(
                 () ->
                     new StowageException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "%s is out of reach, since \"%s\" is neither this database nor a location that you were granted"
-                            .formatted(table, table.location())));
+                            .formatted(table, name)));
     if (!usable.allows(privilege)) {
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for %s; ask a superuser to GRANT %s ON LOCATION"
               .formatted(table, privilege));
     }
-    return new IcebergTableName(usable.location(), table.path());
+    return usable.location();
   }
 
   /** Must be called between binding a query and optimizing it. */
@@ -226,7 +254,7 @@ public final class ExternalTableResolver {
         .flatMap(name -> ExternalTableName.parse(name).stream())
         .flatMap(
             call ->
-                call.function().equals(ExternalTableName.READ_ICEBERG)
+                ExternalTableName.takesNames(call.function())
                     ? Stream.of(ofIcebergTable.apply(call.urls()))
                     : call.urls().stream().map(ExternalUrls::literal))
         .distinct()
@@ -236,7 +264,17 @@ public final class ExternalTableResolver {
 
   /** The innermost location that has a canonical URL under it, and grants the privilege. */
   public Location location(String url, Privilege privilege) {
-    return locationAmong(locations.get(), url, privilege)
+    return location(locations.get(), url, privilege);
+  }
+
+  /** Whether the user could make a view's call herself. */
+  public boolean mayRead(ExternalTableName call) {
+    return urlsOf(call).stream()
+        .allMatch(url -> locationAmong(locations.get(), url, Privilege.SELECT).isPresent());
+  }
+
+  private static Location location(List<UsableLocation> usable, String url, Privilege privilege) {
+    return locationAmong(usable, url, privilege)
         .orElseThrow(
             () ->
                 new StowageException(
@@ -266,9 +304,10 @@ public final class ExternalTableResolver {
 
   private Location locationOf(ExternalTableName call) {
     List<String> urls = urlsOf(call);
-    Location location = location(urls.getFirst(), Privilege.SELECT);
+    List<UsableLocation> usable = call.view().map(locationsOfView).orElseGet(locations);
+    Location location = location(usable, urls.getFirst(), Privilege.SELECT);
     for (String url : urls) {
-      if (!location(url, Privilege.SELECT).equals(location)) {
+      if (!location(usable, url, Privilege.SELECT).equals(location)) {
         throw new StowageException(
             SqlState.FEATURE_NOT_SUPPORTED,
             "%s is not under %s, as the first URL is; combine two calls with UNION ALL"
@@ -280,12 +319,21 @@ public final class ExternalTableResolver {
 
   private ExternalTable open(ExternalTableName call) {
     LongSupplier nanos = clockFor(call);
+    if (ExternalTableName.takesNames(call.function()) && call.urls().size() != 2) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FUNCTION,
+          "%1$s takes the names of a location and a table, as in %1$s('lake', 'sales.orders')"
+              .formatted(call.function()));
+    }
+    if (call.function().equals(ExternalTableName.READ_POSTGRES)) {
+      Location database =
+          locationNamed(call.urls().getFirst(), call.urls().getLast(), Privilege.SELECT);
+      return CancellableIo.call(
+          () ->
+              new PostgresExternalTable(
+                  call, snapshots.computeIfAbsent(database, PostgresSnapshot::new)));
+    }
     if (call.function().equals(ExternalTableName.READ_ICEBERG)) {
-      if (call.urls().size() != 2) {
-        throw new StowageException(
-            SqlState.UNDEFINED_FUNCTION,
-            "read_iceberg takes the names of a location and a table, as in read_iceberg('lake', 'sales.orders')");
-      }
       var table = new IcebergTableReference(call.urls().getFirst(), call.urls().getLast());
       IcebergTableName name = icebergTable(table, Privilege.SELECT);
       return CancellableIo.call(
@@ -303,7 +351,9 @@ public final class ExternalTableResolver {
                     () ->
                         ListedFilesTable.open(
                             call,
-                            () -> ExternalFileLister.list(location, urls, files, nanos),
+                            () ->
+                                onlyFiles.orElseGet(
+                                    () -> ExternalFileLister.list(location, urls, files, nanos)),
                             location,
                             List.of(location.url()),
                             trustsClaims ? CsvTrust.SAMPLE_AND_CUTS : CsvTrust.SAMPLE,
@@ -318,6 +368,7 @@ public final class ExternalTableResolver {
       LongSupplier nanos) {
     ExternalReadOptions options = ExternalReadOptions.of(call);
     if (urls.size() > 1
+        || call.filenameColumn().isPresent()
         || options.csv().filter(csv -> csv.maxBadLines() > 0 || csv.returnsBadLines()).isPresent()
         || nanos.equals(ListingLimit.UNTIMED)
         || !options.hivePartitioning()) {

@@ -3,6 +3,7 @@ package io.stowage.coordinator.external;
 import static io.stowage.storage.external.FolderMarkers.INCOMPLETE;
 import static io.stowage.storage.external.FolderMarkers.SUCCESS;
 
+import com.google.common.collect.Lists;
 import io.stowage.catalog.job.Publication;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -102,9 +103,7 @@ final class FolderPublication implements StartedPublication {
     check.run();
     deleteSuccess.ifPresent(Runnable::run);
     ConcurrentFileActions.forEach(
-        files,
-        file ->
-            store.publishUnderOwnName(folder.urlOf(ExternalUrls.nameOf(file.url())), file.token()));
+        files, file -> store.publishUnderOwnName(folder.urlOf(pathOf(file)), file.token()));
     noteAppeared.run();
     return finishOrUndo(true);
   }
@@ -132,9 +131,7 @@ final class FolderPublication implements StartedPublication {
         before.name(),
         success.map(CopyFolder.Marker::id).orElse(""),
         Integer.toString(publication.files()),
-        files.stream()
-            .map(file -> ExternalUrls.nameOf(file.url()))
-            .collect(Collectors.joining(" ")));
+        files.stream().map(FolderPublication::pathOf).collect(Collectors.joining(" ")));
   }
 
   private void publishClaim(String claim, Optional<CopyFolder.Marker> earlier) {
@@ -190,11 +187,9 @@ final class FolderPublication implements StartedPublication {
   private Outcome finishOrUndo(boolean allAppeared) {
     Map<Boolean, List<String>> partsByOwn =
         folder.files().stream()
-            .filter(FolderMarkers::isPartOfCopy)
+            .filter(FolderMarkers::isOwnPart)
             .map(folder::urlOf)
-            .collect(
-                Collectors.partitioningBy(
-                    url -> url.startsWith(folder.partPrefix(publication.id()))));
+            .collect(Collectors.partitioningBy(url -> isPartOf(publication.id(), url)));
     List<String> own = partsByOwn.getOrDefault(true, List.of());
     Optional<CopyFolder.Marker> incomplete = folder.marker(INCOMPLETE);
     Optional<CopyFolder.Marker> success = folder.marker(SUCCESS);
@@ -265,15 +260,27 @@ final class FolderPublication implements StartedPublication {
   }
 
   private void discardFiles(String id, Optional<CopyFolder.Marker> claim) {
-    String prefix = folder.partPrefix(id);
-    store.discardPending(
-        prefix,
+    List<String> paths =
         claim.stream()
             .flatMap(marker -> Stream.of(marker.line(5).split(" ", -1)))
-            .filter(FolderMarkers::isPartOfCopy)
-            .map(folder::urlOf)
-            .filter(url -> url.startsWith(prefix))
-            .toList());
+            .filter(FolderMarkers::isOwnPart)
+            .filter(path -> isPartOf(id, path) && !("/" + path).contains("/../"))
+            .toList();
+    List<String> urls = Lists.transform(paths, folder::urlOf);
+    if (paths.stream().anyMatch(path -> path.contains("/"))) {
+      store.discardPendingAtAnyDepth(folder.partPrefix(id), urls);
+    } else {
+      store.discardPending(folder.partPrefix(id), urls);
+    }
+  }
+
+  private boolean isPartOf(String id, String path) {
+    return ExternalUrls.nameOf(path).startsWith(ExternalUrls.nameOf(folder.partPrefix(id)));
+  }
+
+  /** From the folder on. The file may have been written for a {@link StagedFolder}. */
+  private static String pathOf(WrittenObject file) {
+    return file.url().substring(FolderMarkers.folderOfCopy(file.url()).length() + 1);
   }
 
   private boolean isOwn(CopyFolder.Marker marker) {

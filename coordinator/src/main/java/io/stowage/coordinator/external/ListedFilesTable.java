@@ -53,6 +53,9 @@ final class ListedFilesTable implements ExternalTable {
   /** Dictionary encoding hides the length of texts, which are taken to be no shorter than this. */
   private static final int LEAST_TEXT_BYTES = 8;
 
+  /** What the column of a file's URL is called in the files, none of which has it. */
+  private static final String NO_STORED_NAME = "\0filename";
+
   private final ExternalReadOptions options;
   private final ExternalSchemaInference schema;
   private final Optional<HivePartitionColumns> folders;
@@ -226,6 +229,7 @@ final class ListedFilesTable implements ExternalTable {
         addColumn(name, Objects.requireNonNull(available.get(name)));
       }
     }
+    call.filenameColumn().ifPresent(this::addFilename);
     if (fields.isEmpty()) {
       throw new StowageException(
           SqlState.BAD_COPY_FILE_FORMAT,
@@ -235,6 +239,17 @@ final class ListedFilesTable implements ExternalTable {
                   : " has no columns to read"));
     }
     Field.requireFewEnough(fields);
+  }
+
+  private void addFilename(String name) {
+    if (name.isEmpty() || fields.stream().anyMatch(field -> field.name().equals(name))) {
+      throw new StowageException(
+          SqlState.DUPLICATE_COLUMN,
+          "the column of the file's URL cannot be called \"%s\"; choose another name, as in filename => 'source'"
+              .formatted(name));
+    }
+    fields.add(new Field(name, DataType.TEXT));
+    columns.add(new ExternalColumn(NO_STORED_NAME, DataType.TEXT));
   }
 
   private void addColumn(String name, String stored) {
@@ -331,11 +346,15 @@ final class ListedFilesTable implements ExternalTable {
   }
 
   private Map<Integer, Value> constantsOf(StoredObject object) {
+    Map<Integer, Value> ofName =
+        columns.getLast().name().equals(NO_STORED_NAME)
+            ? Map.of(columns.size() - 1, new Value.Text(object.url()))
+            : Map.of();
     if (folderFields().isEmpty()) {
-      return Map.of();
+      return ofName;
     }
     Map<String, Optional<String>> texts = HivePartitionColumns.textsOf(pathOf(object.url()));
-    Map<Integer, Value> constants = new HashMap<>();
+    Map<Integer, Value> constants = new HashMap<>(ofName);
     for (int c = 0; c < columns.size(); c++) {
       ExternalColumn column = columns.get(c);
       Optional<String> text = texts.get(column.name());

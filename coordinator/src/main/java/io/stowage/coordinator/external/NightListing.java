@@ -3,8 +3,6 @@ package io.stowage.coordinator.external;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Streams;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
@@ -63,21 +61,13 @@ public final class NightListing {
   /** A COPY's files get other names each time, so their folder stands for them. */
   public static String placeOf(String url) {
     return FolderMarkers.isPartOfCopy(ExternalUrls.nameOf(url))
-        ? ExternalUrls.folderOf(url) + "/"
+        ? FolderMarkers.folderOfCopy(url) + "/"
         : url;
   }
 
   /** A consumer may have taken an export away. */
   private static List<StoredObject> filesOf(Location location, String url, LongSupplier nanos) {
-    try {
-      return CancellableIo.call(
-          () -> ExternalFileLister.list(location, List.of(url), PinnedFiles.neverRead(), nanos));
-    } catch (StowageException e) {
-      if (e.state() != SqlState.UNDEFINED_FILE) {
-        throw e;
-      }
-      return List.of();
-    }
+    return ExternalFileLister.listIfAny(location, url, PinnedFiles.neverRead(), nanos);
   }
 
   public String text() {

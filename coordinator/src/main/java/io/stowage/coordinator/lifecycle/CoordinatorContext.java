@@ -23,6 +23,7 @@ import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.coordinator.statement.StatementPlanner;
+import io.stowage.coordinator.statement.TransactionSnapshot;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.UserIdentity;
@@ -81,13 +82,17 @@ record CoordinatorContext(
   }
 
   PlanningSnapshot snapshot(SqlStatement statement, JobSettings settings, Instant now) {
-    return PlanningSnapshot.read(
-        statement,
-        settings.user(),
-        settings.resolutionOf(statement),
-        now,
-        catalogFor(settings),
-        clusterView::topology);
+    PlanningSnapshot present =
+        PlanningSnapshot.read(
+            statement,
+            settings.user(),
+            settings.resolutionOf(statement),
+            now,
+            catalogFor(settings),
+            clusterView::topology);
+    return TransactionSnapshot.of(settings)
+        .map(past -> past.applyTo(present, catalogFor(settings)))
+        .orElse(present);
   }
 
   /** The {@code lookups} are the session's catalog, as the planner is to read it. */

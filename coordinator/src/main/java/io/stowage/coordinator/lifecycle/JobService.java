@@ -47,6 +47,7 @@ import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.schema.ObjectNames;
@@ -233,6 +234,13 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   }
 
   @Override
+  public List<StoredObject> listFiles(JobSettings jobSettings, SqlStatement.CopyFromFiles copy) {
+    PlanningSnapshot snapshot = context.snapshot(copy, jobSettings, Instant.now());
+    StatementPlanner.requireTarget(snapshot, copy);
+    return snapshot.external().listFiles(copy.reader());
+  }
+
+  @Override
   public boolean readsBeyondSystemTables(StatementRequest query) {
     if (!(query.statement() instanceof SqlStatement.Planned planned)) {
       return false;
@@ -312,6 +320,14 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     return user.equals(UserIdentity.ADMIN)
         ? 0
         : context.catalog().call(new CatalogQuery.ReadLastRevocation(user, query));
+  }
+
+  @Override
+  public long historySerial() {
+    return context
+        .catalog()
+        .call(new CatalogQuery.ReadVersionsAsOf(Optional.empty(), List.of()))
+        .serial();
   }
 
   @Override

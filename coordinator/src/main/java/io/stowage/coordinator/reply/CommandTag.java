@@ -40,7 +40,7 @@ public record CommandTag(String command, OptionalLong rows, Optional<String> not
       case SqlStatement.ChangeRows change -> counting(change.syntax().verb().name(), rows);
       case SqlStatement.Truncate _ -> plain("TRUNCATE TABLE");
       case SqlStatement.WriteToIceberg iceberg -> of(iceberg.write(), rows);
-      case SqlStatement.CopyToLocation _ -> counting("COPY", rows);
+      case SqlStatement.CopyToLocation _, SqlStatement.CopyFromFiles _ -> counting("COPY", rows);
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
       case SqlStatement.CreateView create ->

@@ -97,8 +97,14 @@ public final class JobSubmissionCodec {
                 : request.statement().writes(),
             Optional.of(request.statement()),
             coordinator);
-    // Its parameters are only those of the first execution, so nobody else may run it.
-    return request.gathered().isPresent() ? whole.abridgedTo(whole.text().length()) : whole;
+    // Its text and parameters do not say all that it is to write, so nobody else may run it.
+    boolean isPartial =
+        request.gathered().isPresent()
+            || (request.statement() instanceof SqlStatement.CopyFromFiles copy
+                && copy.files().isPresent());
+    return isPartial
+        ? whole.abridgedTo(whole.text().length() - (whole.parameters().isEmpty() ? 1 : 0))
+        : whole;
   }
 
   /** The submission of a text that could not be parsed or bound. */

@@ -7,6 +7,7 @@ import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.StatementDescription;
@@ -33,6 +34,13 @@ public interface StatementExecutor {
     return false;
   }
 
+  /**
+   * The files that a COPY's URL has now. Throws unless its user may read them, and fill its table.
+   */
+  default List<StoredObject> listFiles(JobSettings jobSettings, SqlStatement.CopyFromFiles copy) {
+    throw new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "no files can be listed here");
+  }
+
   StatementReply execute(StatementRequest request, StatementCancellation cancellation);
 
   /** Does the work of a query of pg_catalog or information_schema, which is not a job. */
@@ -51,6 +59,11 @@ public interface StatementExecutor {
    * Throws if the user has been dropped, or may not act as that role.
    */
   long lastRevocationOf(UserIdentity user, OptionalLong query);
+
+  /** The serial number that the history of tables has reached. */
+  default long historySerial() {
+    return 0;
+  }
 
   SessionWorkspaces workspaces();
 

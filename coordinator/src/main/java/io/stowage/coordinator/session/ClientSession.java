@@ -218,15 +218,13 @@ public final class ClientSession implements AutoCloseable {
     }
     if (!transaction.isOpen()
         && (ImplicitTransactionRule.mayWrite(statement)
-            || (batch.expectsKey() && ImplicitTransactionRule.isQuery(statement)))
+            || ((batch.expectsKey() || settings.isRepeatableRead())
+                && ImplicitTransactionRule.isQuery(statement)))
         && !isLast.getAsBoolean()) {
       transaction.beginImplicitly();
     }
     runsAsMessage =
-        statement instanceof SqlStatement.Several
-            && !hasHadStep
-            && !transaction.isOpen()
-            && !batch.expectsKey();
+        statement.isCompound() && !hasHadStep && !transaction.isOpen() && !batch.expectsKey();
     hasHadStep = true;
     transaction.noteStep();
     if (transaction.needsKey()

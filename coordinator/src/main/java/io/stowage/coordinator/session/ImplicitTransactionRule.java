@@ -40,8 +40,7 @@ final class ImplicitTransactionRule {
       if (hasWritten && !(statement instanceof SqlStatement.Commit)) {
         return true;
       }
-      if (statement instanceof SqlStatement.Several
-          || (transaction.size() > 1 && needsTransaction(statement))) {
+      if (statement.isCompound() || (transaction.size() > 1 && needsTransaction(statement))) {
         return true;
       }
       hasWritten |= mayWrite(statement);

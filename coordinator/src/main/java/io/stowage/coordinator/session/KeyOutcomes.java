@@ -15,6 +15,7 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.SessionScope;
 import io.stowage.model.table.Table;
@@ -91,6 +92,10 @@ final class KeyOutcomes {
 
   boolean isBatchDeclared() {
     return settings.get(SettingDefinition.JOB_KEY_SCOPE).equals("batch");
+  }
+
+  List<StoredObject> listFiles(JobSettings within, SqlStatement.CopyFromFiles copy) {
+    return cancellable.call(_ -> executor.listFiles(within, copy));
   }
 
   Optional<Table> findTable(SessionScope scope, String name) {

@@ -24,7 +24,10 @@ final class ReadOnlyRule {
   private static boolean allows(SqlStatement statement) {
     return switch (statement) {
       case SqlStatement.Explain explain -> !explain.analyze() || allows(explain.statement());
-      case SqlStatement.Insert _, SqlStatement.ChangeRows _, SqlStatement.CopyIn _ ->
+      case SqlStatement.Insert _,
+          SqlStatement.ChangeRows _,
+          SqlStatement.CopyIn _,
+          SqlStatement.CopyFromFiles _ ->
           statement.changes().stream().allMatch(ObjectNames::isTemporary);
       case SqlStatement.Administer administer ->
           administer.decree() instanceof AccessCommand.CancelJob;

@@ -206,6 +206,10 @@ final class SessionSettings {
     present = earlier.with(key, Optional.ofNullable(present.values().get(key)), false);
   }
 
+  boolean isRepeatableRead() {
+    return get(SettingDefinition.ISOLATION).equals("repeatable read");
+  }
+
   boolean isReadOnly() {
     return get(SettingDefinition.READ_ONLY).equals("on");
   }

@@ -136,6 +136,7 @@ final class SessionStatementRunner {
           SqlStatement.CreateTable _,
           SqlStatement.CreateTableFrom _,
           SqlStatement.CopyIn _,
+          SqlStatement.CopyFromFiles _,
           SqlStatement.DropTable _,
           SqlStatement.CreateView _,
           SqlStatement.ChangeSchema _,
@@ -215,6 +216,9 @@ final class SessionStatementRunner {
       if (transaction.isOpen()) {
         batch.rollbacksBeforePart().ifPresent(transaction::recordRollbackAs);
       }
+    }
+    if (statement.isCompound()) {
+      transaction.beginImplicitly();
     }
     transaction.prepareFor(statement);
     StatementRequest request = requestFor(statement, parameters, origin);

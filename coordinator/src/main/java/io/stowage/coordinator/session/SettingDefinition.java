@@ -239,13 +239,14 @@ record SettingDefinition(
 
   /** As in PostgreSQL, READ UNCOMMITTED is accepted and acts as READ COMMITTED. */
   private static Optional<String> isolationLevel(String text) {
-    if (lower(text).matches("repeatable read|serializable")) {
+    if (lower(text).equals("serializable")) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "the isolation level %s is not supported, since each statement sees what was published when it began; use READ COMMITTED"
+          "the isolation level %s is not supported; use READ COMMITTED, or REPEATABLE READ for a transaction that only reads"
               .formatted(text.toUpperCase(Locale.ROOT)));
     }
-    return Optional.of(lower(text)).filter(level -> level.matches("read (un)?committed"));
+    return Optional.of(lower(text))
+        .filter(level -> level.matches("read (un)?committed|repeatable read"));
   }
 
   /** A number is hours east of Greenwich. */

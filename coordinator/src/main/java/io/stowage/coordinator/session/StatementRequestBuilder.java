@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.TransactionSnapshot;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
@@ -11,6 +12,7 @@ import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,12 +33,18 @@ record StatementRequestBuilder(
       List<ParameterValue> parameters,
       ParameterOrigin origin,
       Duration parsed) {
-    var resolved =
-        resolveUnlessSkipped(
-            statement,
+    Map<String, Long> pastPoints =
+        new HashMap<>(
             PastPointEvaluation.of(statement).values(query -> binder.valueOf(query, parameters)));
+    transaction.snapshot().ifPresent(serial -> pastPoints.put(TransactionSnapshot.POINT, serial));
+    var resolved = resolveUnlessSkipped(statement, pastPoints);
     if (settings.isReadOnly()) {
       ReadOnlyRule.requireAllowed(resolved.statement());
+    }
+    if (settings.isRepeatableRead() && !statement.changes().isEmpty()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a REPEATABLE READ transaction can only read; write under READ COMMITTED");
     }
     boolean isTemporary =
         !transaction.isOpen() && settings.hasKey() && writesTemporaryTable(resolved.statement());

@@ -54,6 +54,9 @@ final class TransactionBlock {
 
   private boolean hasRun;
 
+  /** Under REPEATABLE READ, the moment of the history at its first query. */
+  private Optional<Long> snapshot = Optional.empty();
+
   /** What the client was told, while the state is FAILED. */
   private Optional<StowageException> failure = Optional.empty();
 
@@ -148,7 +151,17 @@ final class TransactionBlock {
       requireInTime(set.value());
     }
     boolean wasReadOnly = settings.isReadOnly();
+    boolean wasRepeatable = settings.isRepeatableRead();
     settings.set(set.name(), set.value(), set.local());
+    if (wasRepeatable != settings.isRepeatableRead()
+        && (hasRun
+            || snapshot.isPresent()
+            || writes.hasStarted()
+            || writes.changes().hasSavepoints())) {
+      throw new StowageException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "a transaction's isolation level can be changed only before its first query or savepoint");
+    }
     if (wasReadOnly
         && !settings.isReadOnly()
         && state == State.OPEN
@@ -179,6 +192,16 @@ final class TransactionBlock {
                         ::formatted)
                 .orElse(
                     "job_key must be set before the first query or write of its transaction; roll back, and set it first")));
+  }
+
+  /** The moment that its queries read, if it is REPEATABLE READ. The first call fixes that. */
+  Optional<Long> snapshot() {
+    if (snapshot.isEmpty() && settings.isRepeatableRead()) {
+      Optional<Long> now = Optional.of(executor.historySerial());
+      snapshot = isOpen() ? now : snapshot;
+      return now;
+    }
+    return snapshot;
   }
 
   /** Says that a statement of the extended protocol is about to run. */
@@ -502,6 +525,7 @@ final class TransactionBlock {
     userChanges = new PostponedUserChanges();
 
     hasRun = false;
+    snapshot = Optional.empty();
     writes = new TransactionWrites(outcomes, workspace, job);
     if (!committed) {
       onRollback.accept(positionAtStart);

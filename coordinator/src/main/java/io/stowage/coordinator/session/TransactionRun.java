@@ -12,6 +12,7 @@ import io.stowage.coordinator.request.KeptRowStream;
 import io.stowage.coordinator.request.SessionWorkspaces;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
@@ -115,7 +116,14 @@ final class TransactionRun implements TransactionSending {
 
   @Override
   public StatementReply write(StatementRequest request, int number) {
-    return write(request, number, () -> workspace.write(request));
+    return write(
+        request,
+        number,
+        () ->
+            request.statement() instanceof SqlStatement.CopyFromFiles copy
+                    && copy.ledger().isPresent()
+                ? new LedgerLoad(workspace, outcomes, request, copy).run()
+                : workspace.write(request));
   }
 
   /** Likewise, where {@code outcome} gives the reply or throws the error. */

@@ -24,6 +24,7 @@ import io.stowage.coordinator.dispatch.LaterHolders;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.external.ExternalSink;
+import io.stowage.coordinator.external.ExternalTable;
 import io.stowage.coordinator.patch.FullRunNeeded;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.RowPageCodec;
@@ -61,6 +62,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -81,6 +83,7 @@ public final class AttemptContext implements AutoCloseable {
   private int firstTaskOfTurn;
   private OptionalLong mirrorAffinity = OptionalLong.empty();
   private final List<DataFile> laterFiles = new ArrayList<>();
+  private final Set<ExternalTable> externalTables = ConcurrentHashMap.newKeySet();
   private volatile List<String> outsideSources = List.of();
   private final long attempt;
   private final Map<String, TableManifest> inputs;
@@ -348,6 +351,7 @@ public final class AttemptContext implements AutoCloseable {
         new AttemptDataTracker(manifests, plan.external(), plan.group(), topologies, holders);
     data.setMirrorAffinity(mirrorAffinity);
     sink = plan.external().sink();
+    externalTables.addAll(plan.external().tables().values());
     if (orphaned.isPresent() && number == attempt && firstTask == 0) {
       data.inherit(InheritedTasks.collect(on, orphaned.get().number(), data.usableWorkers()));
       orphaned = Optional.empty();
@@ -421,5 +425,6 @@ public final class AttemptContext implements AutoCloseable {
   @Override
   public void close() {
     execution.close();
+    externalTables.forEach(ExternalTable::release);
   }
 }

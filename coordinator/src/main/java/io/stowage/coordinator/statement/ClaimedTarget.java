@@ -83,8 +83,7 @@ public record ClaimedTarget(String table, String claimant) {
     return catalog.call(new CatalogQuery.ListLocations(user)).stream()
         .anyMatch(
             usable ->
-                usable.readable()
-                    && usable.location().name().equals(files.source().location().name()));
+                usable.readable() && usable.location().name().equals(files.location().name()));
   }
 
   private StowageException refusal() {

@@ -21,6 +21,7 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.limit.PlanningClock;
@@ -42,6 +43,7 @@ import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.sql.bind.PlanSizeLimit;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.ViewFileCalls;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -117,7 +119,15 @@ public record PlanningSnapshot(
     TableLookup stored = TableLookup.of(read.tables());
     Optional<ClaimedTarget> claimed = ClaimedTarget.of(statement, read);
     ClusterTopology topology = topologies.apply(read.topologyVersion());
-    ExternalTableResolver external = new ExternalTableResolver(catalog, user);
+    ExternalTableResolver external = new ExternalTableResolver(catalog, user, read.viewOwners());
+    List<String> closed =
+        Stream.concat(
+                read.closed().stream(),
+                read.views().stream()
+                    .flatMap(view -> ViewFileCalls.in(view).stream())
+                    .filter(call -> !external.mayRead(call))
+                    .map(ExternalTableName::toString))
+            .toList();
     boolean hasAudit = readsAudit(statement, read.views());
     TableLookup tables =
         name ->
@@ -135,13 +145,13 @@ public record PlanningSnapshot(
                                     .find(name)
                                     .or(() -> external.findTarget(name, statement))));
     return new PlanningSnapshot(
-        tables.withViews(read.views(), read.closed(), isReadable(needs, read)),
+        tables.withViews(read.views(), closed, isReadable(needs, read)),
         topology,
         now,
         user,
         external,
         read.views(),
-        read.closed(),
+        closed,
         hiddenBounds(read),
         claimed,
         read.tables(),
@@ -301,6 +311,11 @@ public record PlanningSnapshot(
   PlanningSnapshot with(Table table) {
     TableLookup replaced =
         name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name);
+    return with(replaced, List.of());
+  }
+
+  /** The same, with other tables, of which some more have bounds that the user may not know. */
+  PlanningSnapshot with(TableLookup replaced, List<String> moreHiddenBounds) {
     return new PlanningSnapshot(
         replaced.withViews(views, closed, tables::isReadable),
         topology,
@@ -309,7 +324,7 @@ public record PlanningSnapshot(
         external,
         views,
         closed,
-        hiddenBounds,
+        Stream.concat(hiddenBounds.stream(), moreHiddenBounds.stream()).toList(),
         claimed,
         stored,
         materialized,

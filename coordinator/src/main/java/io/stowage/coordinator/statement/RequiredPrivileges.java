@@ -75,7 +75,9 @@ public final class RequiredPrivileges {
     if (statement instanceof SqlStatement.Truncate) {
       return RequiredPrivilege.Right.TRUNCATE;
     }
-    if (statement instanceof SqlStatement.Insert || statement instanceof SqlStatement.CopyIn) {
+    if (statement instanceof SqlStatement.Insert
+        || statement instanceof SqlStatement.CopyIn
+        || statement instanceof SqlStatement.CopyFromFiles) {
       return RequiredPrivilege.Right.INSERT;
     }
     boolean onlyCreates =

@@ -130,7 +130,11 @@ public final class StatementPlanner {
           .reportingTo(request.gathered().get(), planned);
     }
     boolean readsTables = !planned.readWriteSet().assumptions().isEmpty();
-    return hasListed && readsTables ? planned.provisional() : planned;
+    return hasListed && readsTables
+        ? planned.provisional()
+        : TransactionSnapshot.of(request.jobSettings())
+            .map(past -> past.verifying(snapshot, planned))
+            .orElse(planned);
   }
 
   private PlannedStatement guarded(SqlStatement.ChangeRows change, PlannedStatement planned) {
@@ -192,8 +196,9 @@ public final class StatementPlanner {
       case SqlStatement.Explain explain
           when explain.statement() instanceof SqlStatement.CreateTableAs create ->
           explain(explain, create, request, job);
-      case SqlStatement.Insert insert ->
-          KeyedInsertRule.applyTo(query(insert, bind(insert, request)), insert, snapshot, job);
+      case SqlStatement.Insert insert -> insert(insert, request, job);
+      case SqlStatement.CopyFromFiles copy ->
+          insert(new CopyFromFilesPlanner(snapshot, copy).asInsert(), request, job);
       case SqlStatement.Planned planned -> query(planned, bind(planned, request));
       case SqlStatement.Explain explain ->
           explain(explain, bind(explain.statement(), request), "", Origin.NONE);
@@ -347,6 +352,11 @@ public final class StatementPlanner {
                             ? new StatementRows.OnWorkers(
                                 rows, PinnedQueryRerun.of(snapshot, query, settings, context))
                             : StatementRows.NONE));
+  }
+
+  private PlannedStatement insert(
+      SqlStatement.Insert insert, StatementRequest request, JobIdentity job) {
+    return KeyedInsertRule.applyTo(query(insert, bind(insert, request)), insert, snapshot, job);
   }
 
   private PlannedStatement create(

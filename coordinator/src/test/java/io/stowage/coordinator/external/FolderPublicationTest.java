@@ -55,6 +55,7 @@ class FolderPublicationTest {
   private ObjectStore store;
   private CopyFolder folder;
   private int folders;
+  private boolean isPartitioned;
 
   /** The publications of which the catalog knows that their files have appeared. */
   private final Set<String> recordedAsAppeared = new HashSet<>();
@@ -85,8 +86,10 @@ class FolderPublicationTest {
     minio.ifPresent(MinioTestServer::close);
   }
 
-  @Test
-  void aCoordinatorThatDiesLeavesOneWholeOutput() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoordinatorThatDiesLeavesOneWholeOutput(boolean inSubfolders) {
+    isPartitioned = inSubfolders;
     Set<Outcome> outcomes = new HashSet<>();
     for (int step = 0; step < 1000; step++) {
       useNewFolder();
@@ -99,8 +102,10 @@ class FolderPublicationTest {
     assertThat(outcomes).containsExactlyInAnyOrder(Outcome.PUBLISHED, Outcome.INTERRUPTED);
   }
 
-  @Test
-  void aCoordinatorThatWakesDoesNoHarm() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aCoordinatorThatWakesDoesNoHarm(boolean inSubfolders) {
+    isPartitioned = inSubfolders;
     wakeAtEachStep(paused -> paused.publish(STOPPED));
   }
 
@@ -294,8 +299,10 @@ class FolderPublicationTest {
         .toList();
   }
 
-  private static String partOf(String id, int task) {
-    return "part-%s-%05d-0000.csv".formatted(id, task);
+  private String partOf(String id, int task) {
+    return isPartitioned
+        ? "k=%2$d/part-%1$s-%2$05d-1_00000-0000.csv".formatted(id, task)
+        : "part-%s-%05d-0000.csv".formatted(id, task);
   }
 
   /** Reaches the store one request at a time. It loses its job when it is stopped. */
@@ -332,18 +339,23 @@ class FolderPublicationTest {
     }
 
     Outcome publish(String id) {
-      return publication(id).publish(writeTwoFiles(folder.partPrefix(id)), true, () -> {});
+      return publication(id)
+          .publish(writeTwoFiles(task -> folder.urlOf(partOf(id, task))), true, () -> {});
     }
 
     Outcome publishStaged(String id) {
       var staged = StagedFolder.of(new CopyFolder(stepwise(), folder.url()), id).orElseThrow();
       return publication(id)
-          .publishStaged(staged, writeTwoFiles(staged.partPrefix()), true, () -> {});
+          .publishStaged(
+              staged,
+              writeTwoFiles(task -> "%s%05d-0000.csv".formatted(staged.partPrefix(), task)),
+              true,
+              () -> {});
     }
 
-    private List<WrittenObject> writeTwoFiles(String prefix) {
+    private List<WrittenObject> writeTwoFiles(Function<Integer, String> urlOfTask) {
       return Stream.of(0, 1)
-          .map(task -> "%s%05d-0000.csv".formatted(prefix, task))
+          .map(urlOfTask)
           .map(
               url ->
                   new WrittenObject(

@@ -10,11 +10,18 @@ import io.stowage.storage.objectstore.ObjectStore;
 import io.stowage.storage.objectstore.S3Clients;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.core.sync.RequestBody;
 
 /** Loads from MinIO, and exports to it. */
@@ -71,6 +78,67 @@ class MinioLocationTest extends ExternalFilesTestBase {
     upload("out/_SUCCESS", "old");
     assertThatThrownBy(late::run).hasMessageContaining("the store refused");
     assertThat(store.find(url)).isPresent();
+  }
+
+  @Test
+  void writesAndOverwritesFoldersOfValues() {
+    makeT("PARTITIONED BY HASH (k)");
+    run("COPY t TO 's3://bucket/cold' (PARTITION_BY v)");
+    run("COPY (SELECT * FROM t WHERE v < 2) TO 's3://bucket/cold' (PARTITION_BY v, OVERWRITE)");
+    assertThat(run("SELECT count(*), count(DISTINCT v) FROM read_parquet('s3://bucket/cold')"))
+        .isEqualTo("200|2");
+  }
+
+  /**
+   * Before one of a loader's requests to the catalog, another file arrives and a rival loads the
+   * folder. The first loader's coordinator may have been declared dead by then. {@code
+   * -Dledger.stride=1} stops at every request.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void racingLoadersStoreEachFileOnce(boolean isKilled) {
+    run("CREATE TABLE t (k INTEGER)");
+    String load = "COPY t FROM 's3://bucket/in' (FORMAT csv, HEADER, LEDGER t_files)";
+    AtomicInteger files = new AtomicInteger();
+    Runnable arrive =
+        () ->
+            upload(
+                "in/%d.csv".formatted(files.incrementAndGet()),
+                "k\n%1$d\n%1$d\n".formatted(files.get()));
+    List<CompletableFuture<String>> rivals = new CopyOnWriteArrayList<>();
+    for (int stops = 0; rivals.size() == stops; stops++) {
+      arrive.run();
+      InMemoryTestCluster.TestCoordinator node =
+          cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+      SessionTestClient loader = node.connect("ann");
+      AtomicInteger left = new AtomicInteger(stops * Integer.getInteger("ledger.stride", 4));
+      node.interceptor =
+          (_, call) -> {
+            if (left.getAndDecrement() == 0) {
+              if (isKilled) {
+                cluster.declareDead(node);
+              }
+              arrive.run();
+              rivals.add(cluster.connect().startMessage(load));
+              // It may have to wait for this loader.
+              var _ = rivals.getLast().copy().completeOnTimeout("", 2, TimeUnit.SECONDS).join();
+            }
+            return call.get();
+          };
+      CompletableFuture<String> loaded = loader.startMessage(load);
+      InMemoryTestCluster.eventually(
+          () -> {
+            cluster.first().tick();
+            return loaded.isDone();
+          });
+      node.interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+      assertThat(isKilled || loaded.join().startsWith("COPY")).isTrue();
+      rivals.forEach(CompletableFuture::join);
+      assertThat(run("SELECT count(*), count(DISTINCT k), (SELECT count(*) FROM t_files) FROM t"))
+          .as("at stop %d", stops)
+          .isEqualTo("%d|%2$d|%2$d".formatted(2 * files.get(), files.get()));
+    }
+    assertThat(rivals).hasSizeGreaterThan(3);
   }
 
   @Test

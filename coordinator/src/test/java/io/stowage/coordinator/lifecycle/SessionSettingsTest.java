@@ -65,10 +65,10 @@ class SessionSettingsTest extends InMemoryClusterTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "BEGIN ISOLATION LEVEL REPEATABLE READ",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE written (k INTEGER)",
         "BEGIN; SET TRANSACTION ISOLATION LEVEL SERIALIZABLE",
         "SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE",
-        "SET default_transaction_isolation = 'repeatable read'"
+        "SET default_transaction_isolation = 'serializable'"
       })
   void aLevelThatWouldNotBeKeptIsRefused(String sql) {
     assertThat(client.error(sql)).startsWith("0A000");

@@ -27,6 +27,7 @@ import io.stowage.model.type.ScaleRange;
 import io.stowage.model.type.Value;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.ExternalRowWriter;
+import io.stowage.storage.external.FolderPartitionWriter;
 import io.stowage.storage.external.PartitionedFileWriter;
 import io.stowage.storage.store.DataFileSink;
 import io.stowage.storage.write.ColumnConstraintChecker;
@@ -182,7 +183,9 @@ public final class StageTaskRunner implements CloseableResource {
         ExternalRowWriter writer =
             output.partitionColumns().isEmpty()
                 ? new ExternalFileWriter(output, links.csvEncoder())
-                : new PartitionedFileWriter(output, plan.layout(), rows.types())) {
+                : output.target().columns().getFirst().fieldId().isEmpty()
+                    ? new FolderPartitionWriter(output, links.csvEncoder())
+                    : new PartitionedFileWriter(output, plan.layout(), rows.types())) {
       memory.resize(writer.retainedBytes());
       AsyncTaskOutputWriter.drain(
           rows,

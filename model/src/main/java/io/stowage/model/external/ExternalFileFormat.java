@@ -5,6 +5,7 @@ public sealed interface ExternalFileFormat
     permits ExternalFileFormat.Parquet,
         ExternalFileFormat.Csv,
         ExternalFileFormat.JsonLines,
+        ExternalFileFormat.PostgresRows,
         CsvReadOptions {
   ExternalFileFormat PARQUET = new Parquet();
 
@@ -12,6 +13,14 @@ public sealed interface ExternalFileFormat
 
   /** One JSON object on each line. It is only read. */
   record JsonLines() implements ExternalFileFormat {}
+
+  /**
+   * Rows of a PostgreSQL database. The version of each "file" is the FROM and WHERE that give its
+   * rows.
+   *
+   * @param snapshot the name under which a transaction there has exported its snapshot
+   */
+  record PostgresRows(String snapshot) implements ExternalFileFormat {}
 
   record Parquet() implements ExternalFileFormat {}
 

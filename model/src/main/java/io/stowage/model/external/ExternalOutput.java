@@ -14,7 +14,8 @@ import java.util.List;
  * @param firstLine the header of each CSV file with its line break, or nothing
  * @param partitionColumns for each field of an Iceberg partition spec, the position of a column of
  *     the rows. A column beyond those of the target has one value in each file. Any other is the
- *     key of the write's buckets, and has one bucket in each file.
+ *     key of the write's buckets, and has one bucket in each file. Of a COPY, they are the columns
+ *     that name its subfolders.
  */
 public record ExternalOutput(
     ExternalSource target,
@@ -40,6 +41,22 @@ public record ExternalOutput(
   /** The files of the task's partition with this number, from zero. */
   public ExternalOutput ofPartition(int number) {
     return new ExternalOutput(target, urlPrefix + "-" + number, suffix, singleFile, firstLine);
+  }
+
+  /**
+   * The same for a COPY, with the path of the partition's folders. Its files' names tell how deep
+   * they lie.
+   */
+  public ExternalOutput inFolders(List<String> folders, int number) {
+    String prefix =
+        "%s/%s/%s-%d_%05d"
+            .formatted(
+                ExternalUrls.folderOf(urlPrefix),
+                String.join("/", folders),
+                ExternalUrls.nameOf(urlPrefix),
+                folders.size(),
+                number);
+    return new ExternalOutput(target, prefix, suffix, singleFile, firstLine);
   }
 
   /** The URL of the task's file with this number, from zero. */

@@ -7,7 +7,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * A folder of a shared file system or an S3-compatible store, under which jobs may read or write.
+ * A folder of a shared file system or an S3-compatible store, under which jobs may read or write,
+ * or a PostgreSQL database that they may read.
  *
  * @param url in {@linkplain ExternalUrls canonical form}
  * @param options how to reach it. They hold credentials, and so are never shown.
@@ -37,7 +38,19 @@ public record Location(String name, String url, Map<String, String> options) {
   public static final String CATALOG_SCOPE = "catalog_scope";
   public static final String CATALOG_OAUTH2_URI = "catalog_oauth2_uri";
 
-  /** The names of all options. */
+  public static final String USER = "user";
+  public static final String PASSWORD = "password";
+  public static final String SSL_MODE = "sslmode";
+  public static final String SSL_ROOT_CERT = "sslrootcert";
+
+  /** The start of the URL of a location that is a database. */
+  public static final String POSTGRES_SCHEME = "postgresql://";
+
+  /** The names of the options of a database. */
+  public static final List<String> POSTGRES_OPTIONS =
+      List.of(USER, PASSWORD, SSL_MODE, SSL_ROOT_CERT);
+
+  /** The names of the options of a folder. */
   public static final List<String> OPTIONS =
       List.of(
           ENDPOINT,

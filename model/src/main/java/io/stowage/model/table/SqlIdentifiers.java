@@ -26,4 +26,9 @@ public final class SqlIdentifiers {
         "the name \"%.20s...\" has more than %d characters; shorten it"
             .formatted(name, LONGEST_NAME));
   }
+
+  /** A text as a constant. */
+  public static String literal(String text) {
+    return "'" + text.replace("'", "''") + "'";
+  }
 }

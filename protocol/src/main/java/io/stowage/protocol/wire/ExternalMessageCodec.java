@@ -100,6 +100,7 @@ final class ExternalMessageCodec {
         .putAllOptions(source.location().options());
     switch (source.format()) {
       case ExternalFileFormat.JsonLines _ -> message.setJsonLines(true);
+      case ExternalFileFormat.PostgresRows rows -> message.setPostgresSnapshot(rows.snapshot());
       case ExternalFileFormat.Parquet _ -> message.setParquet(true);
       case CsvReadOptions csv -> message.getCsvReadOptionsBuilder().putAllGiven(csv.given());
       case ExternalFileFormat.Csv csv ->
@@ -125,6 +126,8 @@ final class ExternalMessageCodec {
         new Location(location.getName(), location.getUrl(), location.getOptionsMap()),
         switch (message.getFormatCase()) {
           case JSON_LINES -> ExternalFileFormat.JSON_LINES;
+          case POSTGRES_SNAPSHOT ->
+              new ExternalFileFormat.PostgresRows(message.getPostgresSnapshot());
           case PARQUET -> ExternalFileFormat.PARQUET;
           case CSV_READ_OPTIONS -> new CsvReadOptions(message.getCsvReadOptions().getGivenMap());
           case CSV ->

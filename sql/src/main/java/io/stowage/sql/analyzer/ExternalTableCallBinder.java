@@ -3,9 +3,11 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.ViewFileCalls;
 import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.FromClauseItem;
@@ -30,7 +32,7 @@ record ExternalTableCallBinder(StatementBindingContext context, NameScope scope)
     }
     for (FromClauseItem.NamedArgument option : call.options()) {
       SqlToken name = option.name();
-      if (!name.value().matches("\\w+")
+      if (!name.value().matches("[a-zA-Z_]\\w*")
           || options.put(name.value(), textOf(function, option.value())) != null) {
         throw name.error(SqlState.SYNTAX_ERROR, "expected the name of an option not yet given");
       }
@@ -38,7 +40,13 @@ record ExternalTableCallBinder(StatementBindingContext context, NameScope scope)
     if (urls.isEmpty()) {
       throw function.error(SqlState.UNDEFINED_FUNCTION, function.value() + " needs a URL");
     }
-    String table = new ExternalTableName(function.value(), urls, options).toString();
+    var called = new ExternalTableName(function.value(), urls, options);
+    View view = context.expanding.peek();
+    if (view != null && !ViewFileCalls.in(view).contains(called.inView(view.name()))) {
+      // Its readers' rights have been checked only for those. Normalization once hid some others.
+      throw function.unsupported("reading these files in a view", "create the view again");
+    }
+    String table = (view == null ? called : called.inView(view.name())).toString();
     return BoundQuery.scan(context.environment.tables().get(table), context.ids);
   }
 

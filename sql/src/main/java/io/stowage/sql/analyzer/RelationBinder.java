@@ -7,6 +7,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.Field;
@@ -22,6 +23,7 @@ import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.FunctionDeclaration;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.parser.StoredViewText;
+import io.stowage.sql.parser.ViewFileCalls;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.planbuilder.RelationPlan;
 import io.stowage.sql.planbuilder.WindowPlanner;
@@ -37,6 +39,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Binds the name of a table to a scan, and that of a view to the view's query. The optimizer thus
@@ -253,7 +256,10 @@ record RelationBinder(StatementBindingContext context) {
    */
   private BoundQuery guarded(View view, BoundQuery query) {
     TableLookup tables = context.environment.tables();
-    if (view.inputs().stream().map(View.Input::relation).noneMatch(tables::isClosed)) {
+    if (Stream.concat(
+            view.inputs().stream().map(View.Input::relation),
+            ViewFileCalls.in(view).stream().map(ExternalTableName::toString))
+        .noneMatch(tables::isClosed)) {
       return query;
     }
     LogicalPlanBuilder rows =

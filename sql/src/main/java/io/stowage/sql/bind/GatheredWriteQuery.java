@@ -58,8 +58,10 @@ public final class GatheredWriteQuery {
       return false;
     }
     long queries = tokens.stream().filter(token -> token.isOneOf(QUERY_WORDS)).count();
-    boolean inserts = !(statement instanceof SqlStatement.ChangeRows change) || change.syntax().upsert().isPresent();
-return queries == (inserts ? 1 : 0) && (!inserts || valuesOf(statement).isPresent());
+    boolean inserts =
+        !(statement instanceof SqlStatement.ChangeRows change)
+            || change.syntax().upsert().isPresent();
+    return queries == (inserts ? 1 : 0) && (!inserts || valuesOf(statement).isPresent());
   }
 
   /** Empty if the first execution has to be bound by itself. */

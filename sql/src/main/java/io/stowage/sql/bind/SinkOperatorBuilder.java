@@ -1,5 +1,6 @@
 package io.stowage.sql.bind;
 
+import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -18,6 +19,7 @@ import io.stowage.model.plan.ResultSink;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.CopyOptions;
@@ -28,6 +30,7 @@ import io.stowage.sql.typing.FixedScaleColumns;
 import io.stowage.sql.typing.PaddedText;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -140,11 +143,45 @@ record SinkOperatorBuilder(ClusterShape cluster) {
           SqlState.FEATURE_NOT_SUPPORTED,
           "a single file can be ordered only by columns that it has; select them, or write a folder");
     }
-    return query.rootedIn(query.order().isEmpty() ? write : ordered(write, query.order()));
+    // Each folder's rows then come together, so it gets few files.
+    List<SortKey> byFolder =
+        copy.partitionBy().stream()
+            .map(name -> SortKey.ascending(columns.get(folderField(name, fields))))
+            .toList();
+    if (Set.copyOf(byFolder).size() < byFolder.size()) {
+      throw new StowageException(SqlState.DUPLICATE_COLUMN, "PARTITION_BY has one column twice");
+    }
+    List<SortKey> order =
+        Stream.concat(
+                byFolder.stream(),
+                query.order().stream()
+                    .filter(key -> !byFolder.contains(SortKey.ascending(key.column()))))
+            .toList();
+    return query.rootedIn(order.isEmpty() ? write : ordered(write, order));
+  }
+
+  /** Only these types have one text for each value, in every time zone. */
+  private static int folderField(String name, List<Field> fields) {
+    int position = Lists.transform(fields, Field::name).indexOf(name);
+    if (position < 0) {
+      throw new StowageException(
+          SqlState.UNDEFINED_COLUMN,
+          "PARTITION_BY names \"%s\", which is not copied".formatted(name));
+    }
+    DataType type = fields.get(position).type();
+    if (!type.isInteger()
+        && !EnumSet.of(DataType.Kind.DATE, DataType.Kind.TEXT, DataType.Kind.BOOLEAN)
+            .contains(type.kind())) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "PARTITION_BY takes integers, dates, texts and booleans, and \"%s\" is %s; add a column such as its day"
+              .formatted(name, type));
+    }
+    return position;
   }
 
   /**
-   * A CSV file shows values as COPY TO STDOUT does. But a single file must have its sort keys as
+   * * A CSV file shows values as COPY TO STDOUT does. But a single file must have its sort keys as
    * they are.
    */
   private static Expr exported(

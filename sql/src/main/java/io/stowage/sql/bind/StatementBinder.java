@@ -376,7 +376,7 @@ public record StatementBinder(
     }
   }
 
-  private List<Integer> positions(Table table, List<SqlToken> columns) {
+  public List<Integer> positions(Table table, List<SqlToken> columns) {
     return columns.isEmpty()
         ? IntStream.range(0, table.fields().size()).boxed().toList()
         : new LayoutBinder(table.fields(), cluster).positions(columns);

@@ -2,6 +2,7 @@ package io.stowage.sql.bind;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -18,6 +19,7 @@ import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.analyzer.SqlFunctionBinder;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.FunctionDeclaration;
+import io.stowage.sql.parser.ViewFileCalls;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
@@ -43,15 +45,17 @@ public record ViewDefinitionBinder(StatementBinder binder) {
     var select = new SqlStatement.Select(create.text(), query);
     LogicalQuery plan = binder.bind(select);
     // Normalization drops what the present user and time make needless, which a reader may need.
-    LogicalQuery unfolded = PlanNormalizer.withoutUnusedColumns(binder.plan(select, List.of()));
-    requireStorable(create, plan.nodes());
+    LogicalQuery written = binder.plan(select, List.of());
+    LogicalQuery unfolded = PlanNormalizer.withoutUnusedColumns(written);
+    requireStorable(create);
+    requireConstantCalls(query.text(), written);
     List<Field> result = ((ResultSink) plan.root().operator()).fields();
     List<String> names =
         SinkOperatorBuilder.names(create.columns(), result.stream().map(Field::name).toList());
     List<DataType> types = listedTypes(create, typesOf(result));
     return new View(
         create.view(),
-        query.text(),
+        ViewFileCalls.pinned(query.text(), call -> binder.tables().get(call.toString()).fields()),
         SqlTimeZone.current().name(),
         IntStream.range(0, names.size())
             .mapToObj(i -> new Field(names.get(i), types.get(i)))
@@ -156,7 +160,7 @@ public record ViewDefinitionBinder(StatementBinder binder) {
             true,
             Optional.empty(),
             View.Dialect.FROM_VERSION_7);
-    requireStorable(create, Stream.empty());
+    requireStorable(create);
     SqlFunctionBinder.check(
         function, new BindingEnvironment(binder.tables(), List.of(), binder.now(), binder.user()));
     return function;
@@ -178,15 +182,24 @@ public record ViewDefinitionBinder(StatementBinder binder) {
         .toList();
   }
 
-  private void requireStorable(SqlStatement.CreateView create, Stream<LogicalPlan> nodes) {
-    if (nodes.anyMatch(
-        node ->
-            node.operator() instanceof Scan scan
-                && binder.tables().get(scan.table()).isExternal())) {
+  private static void requireConstantCalls(String query, LogicalQuery plan) {
+    Set<String> constant = ViewFileCalls.tablesOf(query);
+    if (plan.nodes()
+        .map(LogicalPlan::operator)
+        .anyMatch(
+            operator ->
+                operator instanceof Scan scan
+                    && ExternalTableName.parse(scan.table())
+                        .filter(call -> call.view().isEmpty())
+                        .isPresent()
+                    && !constant.contains(scan.table()))) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "a view cannot read files outside the cluster; make a table of them");
+          "a view can read only files outside the cluster, and only if their URL and options are written out; make a table of these rows");
     }
+  }
+
+  private void requireStorable(SqlStatement.CreateView create) {
     if (create.reads().stream().anyMatch(PastTableName::isOne)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,

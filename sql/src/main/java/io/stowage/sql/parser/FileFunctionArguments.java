@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * The binder would refuse such a call too, but only a text that does not parse is cut short before
  * the catalog keeps it.
  */
-final class FileFunctionArguments {
+public final class FileFunctionArguments {
   private static final Pattern START_OF_URL = Pattern.compile("/|(?:file|s3a?)(?::|$)");
 
   private FileFunctionArguments() {}
@@ -38,16 +38,26 @@ final class FileFunctionArguments {
             SqlState.UNDEFINED_FUNCTION,
             "only read_parquet, read_csv and read_json read a URL; credentials belong in CREATE LOCATION");
       }
-    } else if (function.value().equals(ExternalTableName.READ_ICEBERG)) {
-      if (position >= 2) {
+    } else if (ExternalTableName.takesNames(function.value())) {
+      if (position >= 2 || first.value().contains("://") || first.value().contains("password=")) {
         throw first.error(
             SqlState.UNDEFINED_FUNCTION,
-            "read_iceberg takes only the names of a location and a table; credentials belong in CREATE LOCATION");
+            function.value()
+                + " takes only the names of a location and a table; credentials belong in CREATE LOCATION");
       }
-    } else if (!mayBeUrl(argument)) {
-      throw first.error(
-          SqlState.INVALID_PARAMETER_VALUE,
-          "a URL must be of the form s3://bucket/path, file:///path or /path; credentials belong in CREATE LOCATION");
+    } else {
+      requireUrl(argument);
+    }
+  }
+
+  /** Throws, without repeating it, unless an argument may be a URL. */
+  public static void requireUrl(List<SqlToken> argument) {
+    if (!mayBeUrl(argument)) {
+      throw argument
+          .getFirst()
+          .error(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "a URL must be of the form s3://bucket/path, file:///path or /path; credentials belong in CREATE LOCATION");
     }
   }
 

@@ -18,6 +18,8 @@ final class CopyOptionsParser {
   private static final Set<String> TRUTHS = Set.of("true", "on", "1");
   private static final Set<String> FALSEHOODS = Set.of("false", "off", "0");
 
+  private static final String PARTITION_BY = "partition_by";
+
   private final TokenCursor tokens;
   private final Map<String, SqlToken> values = new HashMap<>();
   private final Map<String, List<String>> columnLists = new HashMap<>();
@@ -62,7 +64,14 @@ final class CopyOptionsParser {
     String suffix = csv ? ".csv" + parser.compression : ".parquet";
     // As in PostgreSQL, a single file is replaced unless that is forbidden.
     boolean overwrite = parser.overwrite.orElse(url.endsWith(suffix));
-    return new SqlStatement.CopyToLocation(text, query, url, options, suffix, overwrite);
+    List<String> partitionBy = parser.columnLists.getOrDefault(PARTITION_BY, List.of());
+    if (!partitionBy.isEmpty() && url.endsWith(suffix)) {
+      throw written.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "PARTITION_BY needs a folder, and this URL names one file");
+    }
+    return new SqlStatement.CopyToLocation(
+        text, query, url, options, suffix, overwrite, partitionBy);
   }
 
   private CopyOptions readAll() {
@@ -95,6 +104,12 @@ final class CopyOptionsParser {
               tokens.accept("not", "null") ? "force_not_null" : "force_" + tokens.name().value());
       case String other when toLocation && other.equals("overwrite") ->
           overwrite = Optional.of(!inParentheses || truth());
+      case String other when toLocation && other.equals(PARTITION_BY) ->
+          columnLists.put(
+              other,
+              tokens.peek().is("(")
+                  ? tokens.list(() -> tokens.name().value())
+                  : List.of(tokens.name().value()));
       case String other when toLocation && other.equals("compression") ->
           compression = suffixOf(tokens.take());
       default -> throw name.error(SqlState.SYNTAX_ERROR, "COPY has no option " + name);

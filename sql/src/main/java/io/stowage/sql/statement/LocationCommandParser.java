@@ -8,9 +8,12 @@ import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -19,6 +22,9 @@ import java.util.stream.Collectors;
  */
 final class LocationCommandParser {
   private static final int MAX_CHARS = 8192;
+  private static final Pattern DATABASE_URL =
+      Pattern.compile(
+          "postgres(?:ql)?://((?:[\\w.-]+|\\[[\\p{XDigit}:]+])(?::\\d{1,5})?/[\\w$.%-]+)");
 
   /** The names that other systems give to some options. */
   private static final Map<String, String> ALIASES =
@@ -58,7 +64,9 @@ final class LocationCommandParser {
   private SqlStatement create(boolean replace) {
     String name = tokens.name().value();
     SqlToken url = tokens.take(SqlToken.Kind.STRING, "a URL in quotes");
-    String canonical = url.locateErrors(() -> ExternalUrls.literal(url.value()));
+    boolean isDatabase = url.value().matches("(?s)postgres(ql)?:.*");
+    String canonical =
+        isDatabase ? databaseUrl(url) : url.locateErrors(() -> ExternalUrls.literal(url.value()));
     if (text.length() > MAX_CHARS) {
       throw url.error(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -69,13 +77,16 @@ final class LocationCommandParser {
     }
     Map<String, String> options = new TreeMap<>();
     if (tokens.accept("with") || tokens.peek().is("(")) {
-      tokens.list(() -> option(options));
+      tokens.list(() -> option(options, isDatabase ? Location.POSTGRES_OPTIONS : Location.OPTIONS));
     }
     if (options.containsKey(Location.ACCESS_KEY_ID)
         != options.containsKey(Location.SECRET_ACCESS_KEY)) {
       throw url.error(
           SqlState.INVALID_PARAMETER_VALUE,
           "give both access_key_id and secret_access_key, or neither");
+    }
+    if (isDatabase && !options.containsKey(Location.USER)) {
+      throw url.error(SqlState.INVALID_PARAMETER_VALUE, "a database needs the option user");
     }
     if (options.containsKey(Location.CATALOG) != options.containsKey(Location.CATALOG_URI)) {
       throw url.error(
@@ -94,13 +105,27 @@ final class LocationCommandParser {
             Optional.of(new MaskedPassword(options.toString())));
   }
 
-  private String option(Map<String, String> options) {
+  /**
+   * It has no parameters, which would be shown to all who may use it, and could load a driver's
+   * plugins.
+   */
+  private static String databaseUrl(SqlToken url) {
+    Matcher parts = DATABASE_URL.matcher(url.value());
+    if (!parts.matches()) {
+      throw url.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a database's URL must be of the form postgresql://host[:port]/name; user and password are options");
+    }
+    return Location.POSTGRES_SCHEME + parts.group(1);
+  }
+
+  private String option(Map<String, String> options, List<String> known) {
     SqlToken written = tokens.name();
     String name = ALIASES.getOrDefault(written.value(), written.value());
-    if (!Location.OPTIONS.contains(name) || options.containsKey(name)) {
+    if (!known.contains(name) || options.containsKey(name)) {
       throw written.error(
           SqlState.INVALID_PARAMETER_VALUE,
-          "a location's options are %s, once each".formatted(String.join(", ", Location.OPTIONS)));
+          "a location's options are %s, once each".formatted(String.join(", ", known)));
     }
     if (!tokens.accept("=")) {
       tokens.accept("=>");
@@ -115,6 +140,7 @@ final class LocationCommandParser {
               "https?://[\\w.-]+(:\\d{1,5})?(/[\\w./-]*)?";
           case Location.PATH_STYLE, Location.INSTANCE_ROLE -> "true|false";
           case Location.CATALOG -> "rest|jdbc";
+          case Location.SSL_MODE -> "disable|prefer|require|verify-ca|verify-full";
           case Location.CATALOG_URI -> "(https?://|jdbc:).+";
           case Location.REGION -> "[a-z0-9-]+";
           case Location.ACCESS_KEY_ID, Location.SECRET_ACCESS_KEY, Location.SESSION_TOKEN ->

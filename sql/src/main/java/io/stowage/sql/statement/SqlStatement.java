@@ -2,6 +2,8 @@ package io.stowage.sql.statement;
 
 import com.google.common.collect.Sets;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.external.ExternalTableName;
+import io.stowage.model.external.StoredObject;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.Field;
@@ -209,6 +211,27 @@ public sealed interface SqlStatement {
   record CopyIn(String text, String table, List<SqlToken> columns, CopyOptions options)
       implements SqlStatement {}
 
+  /**
+   * COPY FROM a URL, which the workers read; without {@code columns}, into all of them.
+   *
+   * @param reader the call that reads the files, without the table's columns
+   * @param ledger the table of the files that have been loaded already
+   * @param files if present, the only ones to read
+   */
+  record CopyFromFiles(
+      String text,
+      String table,
+      List<SqlToken> columns,
+      ExternalTableName reader,
+      Optional<String> ledger,
+      Optional<List<StoredObject>> files)
+      implements SqlStatement {
+    /** The step of a COPY with a ledger that reads the new files. */
+    public CopyFromFiles ofOnly(List<StoredObject> some) {
+      return new CopyFromFiles(text, table, columns, reader, Optional.empty(), Optional.of(some));
+    }
+  }
+
   /** COPY TO STDOUT, of a query or of a table. */
   record CopyOut(String text, LazilyParsedQuery query, CopyOptions options) implements Planned {}
 
@@ -217,6 +240,7 @@ public sealed interface SqlStatement {
    *
    * @param url in canonical form
    * @param suffix how the names of its files end, such as {@code .csv.gz}
+   * @param partitionBy the columns whose values name its subfolders
    */
   record CopyToLocation(
       String text,
@@ -224,7 +248,8 @@ public sealed interface SqlStatement {
       String url,
       CopyOptions options,
       String suffix,
-      boolean overwrite)
+      boolean overwrite,
+      List<String> partitionBy)
       implements Planned {
     /** Whether the URL names one file, and not a folder of them. */
     public boolean isSingleFile() {
@@ -407,6 +432,7 @@ public sealed interface SqlStatement {
       case Several several -> several.parts().getFirst().writes();
       case ChangeIndex change -> Optional.of(change.index());
       case CopyIn copy -> Optional.of(copy.table());
+      case CopyFromFiles copy -> Optional.of(copy.table());
       case DropTable drop -> Optional.of(drop.table());
       case CreateView create -> Optional.of(create.view());
       case ChangeSchema change -> change.command().objects().stream().findFirst();
@@ -430,10 +456,16 @@ public sealed interface SqlStatement {
   /** The existing table that running this statement may put new values into. */
   default Optional<String> fills() {
     return switch (this) {
-      case Insert _, CopyIn _, ChangeRows _, ReplaceSubpartition _ -> writes();
+      case Insert _, CopyIn _, CopyFromFiles _, ChangeRows _, ReplaceSubpartition _ -> writes();
       case Explain explain when explain.analyze() -> explain.statement().fills();
       default -> Optional.empty();
     };
+  }
+
+  /** Whether it runs as several jobs, which a transaction must make one. */
+  default boolean isCompound() {
+    return this instanceof Several
+        || (this instanceof CopyFromFiles copy && copy.ledger().isPresent());
   }
 
   /** Whether it writes files or an Iceberg table, which the catalog knows nothing of. */
@@ -478,7 +510,7 @@ public sealed interface SqlStatement {
           Set.copyOf(List.of(add.table(), add.join().get().partner()));
       case ChangeSecondLayout alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
-      case CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
+      case CreateTableFrom _, CopyIn _, CopyFromFiles _, DropTable _ -> Set.of();
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();
       case ShowSetting _, CallNight _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ ->
           Set.of();
@@ -489,6 +521,9 @@ public sealed interface SqlStatement {
   default List<String> changes() {
     if (this instanceof Several several) {
       return several.parts().stream().flatMap(part -> part.changes().stream()).toList();
+    }
+    if (this instanceof CopyFromFiles copy && copy.ledger().isPresent()) {
+      return List.of(copy.table(), copy.ledger().get());
     }
     if (this instanceof ChangeSchema change) {
       return change.command().objects();

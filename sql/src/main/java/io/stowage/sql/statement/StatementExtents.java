@@ -23,7 +23,8 @@ public final class StatementExtents {
               : creating(create.ifExists() == IfExists.SKIP);
       case SqlStatement.CreateView _, SqlStatement.DropTable _ -> WriteExtent.OBJECT;
       case SqlStatement.Truncate _ -> WriteExtent.ALL_ROWS;
-      case SqlStatement.Insert _, SqlStatement.CopyIn _ -> WriteExtent.APPEND;
+      case SqlStatement.Insert _, SqlStatement.CopyIn _, SqlStatement.CopyFromFiles _ ->
+          WriteExtent.APPEND;
       case SqlStatement.ChangeRows change ->
           change.syntax().verb() == RowChangeSyntax.Verb.DELETE
                   && change.syntax().condition().isEmpty()

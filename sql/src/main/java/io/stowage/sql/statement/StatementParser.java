@@ -398,6 +398,9 @@ public final class StatementParser {
     if (!tokens.accept("from")) {
       return copyOut(selectFrom(name, columns));
     }
+    if (tokens.peek().kind() == SqlToken.Kind.STRING) {
+      return new CopyFromFilesParser(tokens).parse(text, target(new TokenCursor(name)), columns);
+    }
     expectClient("stdin");
     return new SqlStatement.CopyIn(
         text, target(new TokenCursor(name)), columns, CopyOptionsParser.parse(tokens));

@@ -69,7 +69,8 @@ public record ExternalFileSummary(
             ofJsonLines(JsonLineReader.textOf(object), sampleBytes);
         case ExternalFileFormat.Parquet _ -> ofParquet(object);
         case CsvReadOptions csv -> ofCsv(new CsvObjectText(object, csv), sampleBytes);
-        case ExternalFileFormat.Csv _ -> throw new IllegalArgumentException("a format for writing");
+        case ExternalFileFormat.Csv _, ExternalFileFormat.PostgresRows _ ->
+            throw new IllegalArgumentException("no file is read in this format");
       };
     }
   }

@@ -135,7 +135,7 @@ public final class ExternalFileWriter implements ExternalRowWriter {
                   : parquet;
           parquet.write(batch);
         }
-        case CsvReadOptions _, ExternalFileFormat.JsonLines _ ->
+        case CsvReadOptions _, ExternalFileFormat.JsonLines _, ExternalFileFormat.PostgresRows _ ->
             throw new IllegalArgumentException("a format for reading");
         case ExternalFileFormat.Csv csv -> {
           if (text == null) {

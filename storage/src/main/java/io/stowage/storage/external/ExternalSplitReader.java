@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  * file. For one thread.
  */
 public final class ExternalSplitReader implements AutoCloseable {
-  private final ObjectReader object;
+  private final String url;
+  private final Optional<ObjectReader> object;
   private final FileColumnReader file;
   private final List<ExternalColumn> columns;
   private final List<Optional<Value>> constants;
@@ -37,7 +38,8 @@ public final class ExternalSplitReader implements AutoCloseable {
   private final StoredValueConverter converter;
 
   private ExternalSplitReader(
-      ObjectReader object,
+      String url,
+      Optional<ObjectReader> object,
       FileColumnReader file,
       List<ExternalColumn> columns,
       List<Optional<Value>> constants,
@@ -45,6 +47,7 @@ public final class ExternalSplitReader implements AutoCloseable {
       StoredValueConverter converter) {
     this.converter = converter;
     this.deleted = deleted;
+    this.url = url;
     this.object = object;
     this.file = file;
     this.columns = columns;
@@ -107,6 +110,14 @@ public final class ExternalSplitReader implements AutoCloseable {
         Optional.of(split.file().deletes())
             .filter(files -> !files.isEmpty())
             .map(files -> DeletedPositions.of(source.location(), files));
+    var converter = new StoredValueConverter(source.conventions().zone());
+    String url = split.file().object().url();
+    if (source.format() instanceof ExternalFileFormat.PostgresRows rows) {
+      var reader =
+          new PostgresRowReader(source.location(), rows.snapshot(), split.file().object(), columns);
+      return new ExternalSplitReader(
+          url, Optional.empty(), reader, columns, constants, deleted, converter);
+    }
     ObjectReader object = opener.get();
     try {
       FileColumnReader file =
@@ -118,16 +129,11 @@ public final class ExternalSplitReader implements AutoCloseable {
             case CsvReadOptions csv when ofBadLines ->
                 new CsvBadLineReader(object, split, source, csv, fields);
             case CsvReadOptions csv -> new CsvSplitReader(object, split, source, csv, columns);
-            case ExternalFileFormat.Csv _ ->
-                throw new IllegalArgumentException("a format for writing");
+            case ExternalFileFormat.Csv _, ExternalFileFormat.PostgresRows _ ->
+                throw new IllegalArgumentException("no file is read in this format");
           };
       return new ExternalSplitReader(
-          object,
-          file,
-          columns,
-          constants,
-          deleted,
-          new StoredValueConverter(source.conventions().zone()));
+          url, Optional.of(object), file, columns, constants, deleted, converter);
     } catch (RuntimeException e) {
       object.close();
       throw e;
@@ -190,7 +196,7 @@ public final class ExternalSplitReader implements AutoCloseable {
       Vector values = isFitted ? typed : DeclaredTypeFitter.fit(typed, column.type());
       return constants.get(c).map(only -> agreeing(only, values, column.type())).orElse(values);
     } catch (StowageException e) {
-      throw ParquetFileColumns.inColumn(object.object().url(), column.name(), e);
+      throw ParquetFileColumns.inColumn(url, column.name(), e);
     }
   }
 
@@ -210,8 +216,10 @@ public final class ExternalSplitReader implements AutoCloseable {
 
   @Override
   public void close() {
-    try (object) {
+    try {
       file.close();
+    } finally {
+      object.ifPresent(ObjectReader::close);
     }
   }
 }

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The hidden names which say that the files beside and below them must not be read as they are. */
@@ -26,7 +27,8 @@ public final class FolderMarkers {
           ".hoodie", "a Hudi table, whose files may hold deleted rows",
           "_spark_metadata", "the sink of a Spark stream, which may hold files of failed batches");
 
-  private static final Pattern PART = Pattern.compile("part-\\p{XDigit}{12}-\\d+-\\d+\\.[a-z.]+");
+  private static final Pattern PART =
+      Pattern.compile("part-\\p{XDigit}{12}-\\d+-(?:(\\d{1,4})_\\d+-)?\\d+\\.[a-z.]+");
 
   private static final Map<Character, String> DELIMITER_MARKS =
       Map.of(';', ".semicolon", '\t', ".tab", '|', ".bar");
@@ -37,6 +39,31 @@ public final class FolderMarkers {
   /** Whether a file has a name that COPY gives to those of a folder. */
   public static boolean isPartOfCopy(String name) {
     return PART.matcher(name).matches();
+  }
+
+  /**
+   * Whether a path from a folder on is that of a file which a COPY to just that folder has written.
+   */
+  public static boolean isOwnPart(String path) {
+    return isPartOfCopy(ExternalUrls.nameOf(path))
+        && depthOf(path) == path.chars().filter(letter -> letter == '/').count();
+  }
+
+  /** The folder that was named by the COPY of such a file, and has its markers. */
+  public static String folderOfCopy(String url) {
+    String folder = ExternalUrls.folderOf(url);
+    for (int depth = depthOf(url);
+        depth > 0 && folder.contains("/") && ExternalUrls.nameOf(folder).contains("=");
+        depth--) {
+      folder = ExternalUrls.folderOf(folder);
+    }
+    return folder;
+  }
+
+  /** How many {@code name=value} folders its COPY has put it in. */
+  private static int depthOf(String path) {
+    Matcher name = PART.matcher(ExternalUrls.nameOf(path));
+    return name.matches() && name.group(1) != null ? Integer.parseInt(name.group(1)) : 0;
   }
 
   /** What COPY puts before the ending of a folder's files, so that their delimiter is known. */
@@ -78,7 +105,7 @@ public final class FolderMarkers {
       if (parts.isEmpty()) {
         return files;
       }
-      requireComplete.accept(parts.stream().map(ExternalUrls::folderOf).distinct().toList());
+      requireComplete.accept(parts.stream().map(FolderMarkers::folderOfCopy).distinct().toList());
       List<T> again = list.get();
       if (partsIn(again, pathOf).equals(parts)) {
         return files;

@@ -30,8 +30,14 @@ import java.util.stream.Collectors;
  * values must be the folder's.
  */
 public final class HivePartitionColumns {
+  private static final String HIVE_NULL = "__HIVE_DEFAULT_PARTITION__";
+
+  /** What would end a name, hide it, be a wildcard or a space, or spell NULL. */
+  private static final Pattern NEEDS_ESCAPE =
+      Pattern.compile("[\\p{ASCII}&&[^\\w.-]]|^\\.|^(?=(?:NULL|" + HIVE_NULL + ")\\z).");
+
   /** How Hive and Spark write NULL, and how DuckDB does. */
-  private static final Set<String> NULLS = Set.of("__HIVE_DEFAULT_PARTITION__", "NULL");
+  private static final Set<String> NULLS = Set.of(HIVE_NULL, "NULL");
 
   private static final Pattern ESCAPED_BYTES = Pattern.compile("(?:%\\p{XDigit}{2})++");
 
@@ -79,6 +85,23 @@ public final class HivePartitionColumns {
       }
     }
     return texts;
+  }
+
+  /** The name of the folder for a column's value. */
+  static String folderOf(Field column, Value value) {
+    String text =
+        value instanceof Value.Null
+            ? HIVE_NULL
+            : column.type().equals(DataType.BOOLEAN)
+                ? Boolean.toString(value.equals(Value.TRUE))
+                : escape(ValueTextFormat.format(column.type(), value));
+    return escape(column.name()) + "=" + text;
+  }
+
+  private static String escape(String text) {
+    return NEEDS_ESCAPE
+        .matcher(text)
+        .replaceAll(letter -> "%%%02X".formatted((int) letter.group().charAt(0)));
   }
 
   /** Unlike in a URL, a plus sign and a percent sign without two digits stand for themselves. */

@@ -100,7 +100,7 @@ record ParquetColumnMapping(DataType type, Function<ParquetValues, Vector> conve
   }
 
   /** Nanoseconds are cut off. */
-  private static LongUnaryOperator inMicroseconds(LogicalType.TimeUnit unit) {
+  static LongUnaryOperator inMicroseconds(LogicalType.TimeUnit unit) {
     return switch (unit) {
       case MILLIS -> millis -> Math.multiplyExact(millis, 1000);
       case MICROS -> micros -> micros;

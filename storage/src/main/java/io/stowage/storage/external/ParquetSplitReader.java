@@ -2,10 +2,8 @@ package io.stowage.storage.external;
 
 import dev.hardwood.metadata.ColumnChunk;
 import dev.hardwood.metadata.ColumnMetaData;
-import dev.hardwood.metadata.LogicalType;
 import dev.hardwood.metadata.PhysicalType;
 import dev.hardwood.metadata.RowGroup;
-import dev.hardwood.metadata.Statistics;
 import dev.hardwood.schema.ColumnSchema;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.StowageException;
@@ -15,8 +13,6 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.external.FieldSelection;
 import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
-import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.objectstore.ObjectReader;
 import java.util.ArrayDeque;
@@ -24,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -163,58 +158,20 @@ final class ParquetSplitReader implements FileColumnReader {
     return chunks.getFirst().chunkStartOffset() + bytes / 2;
   }
 
-  /**
-   * Only the bounds of signed integers that are read unchanged are used. Writers have disagreed on
-   * the order of everything else.
-   */
   private MinMaxStatistics boundsOf(int column, RowGroup group) {
     MinMaxStatistics unknown = MinMaxStatistics.unknown(1, 1);
     DataType type = wanted.get(column).type();
     return stored
         .get(column)
         .map(it -> it.reader() instanceof ParquetColumnReader.FlatColumn flat ? flat : null)
-        .filter(it -> holdsPlainIntegers(it.leaf()))
         .filter(it -> !calendar.changes(it.leaf(), it.mapping().type()))
-        .filter(it -> it.mapping().type().keyType().equals(type.keyType()))
-        .filter(_ -> type.equals(type.heldAs()))
-        .map(it -> chunkOf(it.leaf(), group).statistics())
-        .map(statistics -> boundsOf(statistics).orElse(unknown))
+        .filter(it -> ParquetBounds.holdFor(it.mapping().type(), type))
+        .flatMap(it -> ParquetBounds.of(it.leaf(), chunkOf(it.leaf(), group).statistics()))
         .orElse(unknown);
   }
 
   private static ColumnMetaData chunkOf(ColumnSchema leaf, RowGroup group) {
     return group.columns().get(leaf.columnIndex()).metaData();
-  }
-
-  private static boolean holdsPlainIntegers(ColumnSchema column) {
-    return (column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64)
-        && switch (column.logicalType()) {
-          case null -> true;
-          case LogicalType.DateType _ -> true;
-          case LogicalType.IntType integer -> integer.isSigned();
-          case LogicalType.TimestampType time -> time.unit() == LogicalType.TimeUnit.MICROS;
-          default -> false;
-        };
-  }
-
-  private static Optional<MinMaxStatistics> boundsOf(Statistics statistics) {
-    long nulls = Objects.requireNonNullElse(statistics.nullCount(), 1L) == 0 ? 0 : 1;
-    return integerOf(statistics.minValue())
-        .flatMap(
-            min ->
-                integerOf(statistics.maxValue())
-                    .map(max -> new MinMaxStatistics(nulls, 1, min, max)));
-  }
-
-  private static Optional<Value> integerOf(byte @Nullable [] bytes) {
-    if (bytes == null || (bytes.length != Integer.BYTES && bytes.length != Long.BYTES)) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        new Value.Whole(
-            bytes.length == Long.BYTES
-                ? LittleEndianBytes.getLong(bytes, 0)
-                : LittleEndianBytes.getInt(bytes, 0)));
   }
 
   @Override

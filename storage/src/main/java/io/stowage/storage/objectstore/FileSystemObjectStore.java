@@ -25,6 +25,8 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -396,6 +398,21 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
   @Override
   public void discard(String url, String token) {
     delete(folderOf(url) + "/" + token);
+  }
+
+  @Override
+  public void discardPendingAtAnyDepth(String prefix, List<String> known) {
+    Set<String> prefixes = new TreeSet<>(Set.of(prefix));
+    String name = ExternalUrls.nameOf(prefix);
+    known.forEach(url -> prefixes.add(folderOf(url) + "/" + name));
+    list(
+        folderOf(prefix) + "/",
+        file -> {
+          if (ExternalUrls.nameOf(file.url()).startsWith("." + name)) {
+            prefixes.add(folderOf(file.url()) + "/" + name);
+          }
+        });
+    prefixes.forEach(this::discardPending);
   }
 
   @Override

@@ -171,6 +171,9 @@ public interface ObjectStore {
     discardPending(prefix);
   }
 
+  /** As the other, also for files whose names have that start in the folders below the prefix's. */
+  void discardPendingAtAnyDepth(String prefix, List<String> known);
+
   /**
    * Prepares to delete one version of a file, for a process that may be paused for any time before
    * it does. The deletion can harm no file that is published after {@link #discardPending} of its

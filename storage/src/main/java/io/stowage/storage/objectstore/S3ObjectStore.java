@@ -1,6 +1,7 @@
 package io.stowage.storage.objectstore;
 
 import io.stowage.model.error.StowageException;
+import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import java.io.ByteArrayOutputStream;
@@ -327,6 +328,15 @@ final class S3ObjectStore implements ObjectStore {
   @Override
   public void discard(String url, String token) {
     bucket.abort(url, idOf(token));
+  }
+
+  @Override
+  public void discardPendingAtAnyDepth(String prefix, List<String> known) {
+    String name = ExternalUrls.nameOf(prefix);
+    bucket.uploadsFrom(ExternalUrls.folderOf(prefix) + "/").stream()
+        .filter(upload -> ExternalUrls.nameOf(upload.key()).startsWith(name))
+        .forEach(bucket::abort);
+    discardPending(prefix, known);
   }
 
   @Override

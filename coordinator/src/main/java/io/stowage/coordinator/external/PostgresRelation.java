@@ -1,0 +1,107 @@
+package io.stowage.coordinator.external;
+
+import com.google.common.base.CharMatcher;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.lexer.TypeNameParser;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * A table or a view of a PostgreSQL database, as its catalogs describe it.
+ *
+ * @param name with its schema, and quoted
+ * @param kind its {@code relkind}
+ * @param comparable the fields whose values compare there as they do here
+ * @param bytes of all its partitions
+ * @param pages of its largest partition; 0 if its rows cannot be found by their pages
+ * @param rows the database's estimate, or 0
+ */
+record PostgresRelation(
+    String name,
+    String kind,
+    List<Field> fields,
+    Set<Field> comparable,
+    long bytes,
+    long pages,
+    long rows) {
+  /** Before PostgreSQL 14, each range of pages would scan the whole table. */
+  private static final String RELATION =
+      """
+      WITH RECURSIVE tree (oid) AS (
+        SELECT ?::pg_catalog.regclass::pg_catalog.oid
+        UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = tree.oid)
+      SELECT max(pg_catalog.format('%I.%I', nspname, relname)) FILTER (WHERE c.oid = ?::pg_catalog.regclass),
+             max(relkind::text) FILTER (WHERE c.oid = ?::pg_catalog.regclass),
+             coalesce(sum(pg_catalog.pg_relation_size(c.oid)), 0),
+             CASE WHEN bool_and(relkind IN ('r', 'p', 'm')) AND current_setting('server_version_num')::int >= 140000
+                  THEN max(pg_catalog.pg_relation_size(c.oid)) / current_setting('block_size')::int ELSE 0 END,
+             coalesce(sum(greatest(reltuples, 0)) FILTER (WHERE relkind <> 'p'), 0)::bigint
+      FROM tree JOIN pg_catalog.pg_class c USING (oid) JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace""";
+
+  /** A domain counts as its base type. Types that users have made have OIDs from 16384 on. */
+  private static final String COLUMNS =
+      """
+      SELECT attname, CASE WHEN typtype = 'd' AND typbasetype < 16384 THEN pg_catalog.format_type(typbasetype, typtypmod)
+                           WHEN t.oid < 16384 THEN pg_catalog.format_type(atttypid, atttypmod) ELSE '' END
+      FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
+      WHERE attrelid = ?::pg_catalog.regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum""";
+
+  static PostgresRelation describe(Connection connection, String table) throws SQLException {
+    List<Field> fields = new ArrayList<>();
+    Set<Field> comparable = new HashSet<>();
+    try (PreparedStatement columns = prepare(connection, COLUMNS, table);
+        ResultSet column = columns.executeQuery();
+        PreparedStatement relations = prepare(connection, RELATION, table);
+        ResultSet relation = relations.executeQuery()) {
+      while (column.next()) {
+        Optional<DataType> type = typeNamed(column.getString(2));
+        fields.add(new Field(column.getString(1), type.orElse(DataType.TEXT)));
+        type.ifPresent(_ -> comparable.add(fields.getLast()));
+      }
+      relation.next();
+      return new PostgresRelation(
+          relation.getString(1),
+          relation.getString(2),
+          fields,
+          comparable,
+          relation.getLong(3),
+          relation.getLong(4),
+          relation.getLong(5));
+    }
+  }
+
+  private static PreparedStatement prepare(Connection connection, String query, String table)
+      throws SQLException {
+    PreparedStatement statement = connection.prepareStatement(query);
+    for (int parameter = CharMatcher.is('?').countIn(query); parameter > 0; parameter--) {
+      statement.setString(parameter, table);
+    }
+    return statement;
+  }
+
+  /** Empty for a type that we lack, whose values are read as their text. */
+  private static Optional<DataType> typeNamed(String name) {
+    try {
+      TokenCursor tokens = TokenCursor.of(name);
+      DataType type = TypeNameParser.parse(tokens);
+      return Optional.of(type).filter(_ -> tokens.atEnd() && !name.startsWith("\""));
+    } catch (StowageException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** LOCK takes no materialized views or foreign tables. */
+  boolean isLockable() {
+    return kind.matches("[rpv]");
+  }
+}

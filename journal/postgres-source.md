@@ -1,0 +1,33 @@
+# PostgreSQL as a source, and one snapshot of ours
+
+**In short.** The coordinator locks the source's tables and exports a snapshot, and tasks read ranges of pages in it. In the other direction, REPEATABLE READ reads the versions of one moment of the history.
+
+## The problem
+`pg_dump | psql` made three of six ordinary tables and delivered no row. A pipe between two COPYs published 999,999 of 2,000,000 rows when its source failed. `postgres_fdw` read nothing, because it begins with REPEATABLE READ.
+
+## Reading
+| Question | Chosen | Instead of |
+|---|---|---|
+| How a table is divided | Ranges of `ctid`, which need no key and are even | Ranges of a column that the user names, which are uneven, and scan the table once each without an index |
+| The format | COPY's text, which our reader parses already, and which gives any other type as text | Binary, which needs a decoder for each type |
+| When the snapshot is taken | When the first task is planned, so EXPLAIN and Describe hold none | At binding |
+| How many connections | Eight at most, unless the call says otherwise | One for each core, which a large cluster would exhaust |
+
+The snapshot's name is part of each task, so a later attempt adopts no task of an earlier one. Ranges of text are not pushed down, since the source orders text by its collation.
+
+Loading 3 million rows of five columns onto four workers, alternately, on a host with a load of over 100 on 32 cores:
+
+| Seconds | First | Second | Third | Fourth |
+|---|---|---|---|---|
+| A pipe of two COPYs | 7.5 | 3.8 | 4.5 | 4.0 |
+| `read_postgres` | 2.6 | 1.1 | 1.6 | 1.7 |
+
+## REPEATABLE READ
+| Option | Outcome |
+|---|---|
+| AS OF the time of BEGIN | Not built. A coordinator's clock that is ahead of the catalog's names a moment that has yet to come. |
+| The highest version at BEGIN | Not built. A transaction's tables may get their versions when they are written, and are published later. |
+| Pin every table at BEGIN | Not built. It costs in proportion to the catalog. |
+| The history's serial number | **Chosen.** A commit's entries all lie on one side of it, and nothing is held. |
+
+The past of a table takes the right to read it, so one that is read only through another's view fails with 40001 once it has changed. Writes are refused, since nothing checks them against the snapshot.

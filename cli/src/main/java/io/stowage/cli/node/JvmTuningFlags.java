@@ -6,19 +6,22 @@ import java.util.stream.Stream;
 /**
  * Chooses the JIT compiler and garbage collector flags of a node's JVM. journal/warm-up.md has the
  * measurements.
+ *
+ * @param local whether the node belongs to a cluster of {@code stowage up}
  */
-record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean training) {
+record JvmTuningFlags(
+    NodeRole role, int cores, NodeMemoryBudget budget, boolean local, boolean training) {
   /** A node with this many cores has one to spare for the optimizing compiler. */
   private static final int CORES_TO_SPARE_ONE = 4;
 
-  /** A catalog member with this many serves a large cluster. */
-  private static final int CORES_IN_A_LARGE_CLUSTER = 8;
+  /** A catalog member with this many can compile beside its log. */
+  private static final int CORES_OF_A_BUSY_CATALOG = 2;
 
-  // The optimizing compiler takes a third off a coordinator's time, after about 20 CPU seconds of
-  // compiling. It is off for small nodes, which have no core to compile on, and for the catalog of
-  // a small cluster, where it had gained nothing after 1,000 jobs. Turn it on for nodes that run
-  // for weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4. See
-  // journal/fixed-cost-of-a-job.md.
+  // The optimizing compiler takes a third off a coordinator's time and a fifth off a catalog
+  // member's, after about 20 CPU seconds of compiling. It is off for small nodes, which have no core
+  // to compile on, and for the catalog of a local cluster, which would need 10,000 jobs to gain.
+  // Turn it on for those if they run for weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4.
+  // See journal/compile-what-pays.md.
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
   /**
@@ -126,7 +129,7 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget, boolean
       // more. It is off because the catalog is trained with the quick compiler, with which those
       // profiles would keep each method. Turn it on if that changes. See journal/warm-up.md.
       case CATALOG ->
-          cores < CORES_IN_A_LARGE_CLUSTER
+          local || cores < CORES_OF_A_BUSY_CATALOG || budget.isSmall()
               ? QUICK_COMPILER_EARLY
               : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))
                   .toList();

@@ -55,7 +55,9 @@ public record NodeJvmCommandLine(Path java, Path build) {
       command.add("-XX:-UseCompressedOops");
     }
     command.addAll(cacheFlags(node, widePointers));
-    command.addAll(new JvmTuningFlags(node.role(), node.cores(), budget, isTraining()).flags());
+    boolean local = node.guardedPorts().isPresent();
+    command.addAll(
+        new JvmTuningFlags(node.role(), node.cores(), budget, local, isTraining()).flags());
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
     Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
     command.add(NodeMain.class.getName());

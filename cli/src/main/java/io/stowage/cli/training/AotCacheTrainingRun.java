@@ -25,8 +25,8 @@ public final class AotCacheTrainingRun {
   /** The first rounds make the kernels hot. */
   private static final int LARGE_ROUNDS = 3;
 
-  /** The code that runs once for each job, task or file needs hundreds of jobs, but few rows. */
-  private static final int SMALL_ROUNDS = 10;
+  /** The code that runs once for each job, task or file needs more jobs, but few rows. */
+  private static final int SMALL_ROUNDS = 4;
 
   private static final int SHRINKING = 50;
 

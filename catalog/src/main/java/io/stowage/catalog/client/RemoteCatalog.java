@@ -321,8 +321,12 @@ public final class RemoteCatalog implements Catalog {
    * thread is interrupted.
    */
   private boolean pause(int tries) {
+    if (tries <= members.size()) {
+      // Even a sleep of no time gives the core away, for milliseconds on a busy machine.
+      return !Thread.currentThread().isInterrupted();
+    }
     try {
-      Thread.sleep(tries <= members.size() ? 0 : Math.min(tries, 4 * PAUSE_MILLIS) + PAUSE_MILLIS);
+      Thread.sleep(Math.min(tries, 4 * PAUSE_MILLIS) + PAUSE_MILLIS);
       return true;
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();

@@ -91,7 +91,7 @@ The file `witnessed` is still written, so earlier stores open as they are. A fil
 The JVM ignores a cache that another JDK has made. A build now records its JDK. `stowage up` trains it again if that differs, and `stowage node` says how to.
 A worker under 512 MB logs that it lacks the optimizing compiler.
 
-A training takes about 400 CPU seconds.
+That training took about 400 CPU seconds. [It has since been shortened, and the thresholds raised](compile-what-pays.md).
 
 ## Where it stands
 Two clusters took turns: 04b6a0b5, and this work together with narrower widths and fewer workers for a job. Milliseconds for a job in all nodes, and those of the compilers:

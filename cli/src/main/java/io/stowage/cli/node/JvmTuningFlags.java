@@ -18,7 +18,8 @@ record JvmTuningFlags(
   private static final int CORES_OF_A_BUSY_CATALOG = 2;
 
   // The optimizing compiler takes a third off a coordinator's time and a fifth off a catalog
-  // member's, after about 20 CPU seconds of compiling. It is off for small nodes, which have no core
+  // member's, after about 20 CPU seconds of compiling. It is off for small nodes, which have no
+  // core
   // to compile on, and for the catalog of a local cluster, which would need 10,000 jobs to gain.
   // Turn it on for those if they run for weeks, with STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4.
   // See journal/compile-what-pays.md.

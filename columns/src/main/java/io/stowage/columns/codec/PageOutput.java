@@ -38,6 +38,7 @@ final class PageOutput implements AutoCloseable {
   @Override
   public void close() {
     history = null;
+    scratch.recycle();
     if (bytes.length > MOST_KEPT_BYTES) {
       OF_THREAD.remove();
     }

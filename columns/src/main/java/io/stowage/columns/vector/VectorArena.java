@@ -1,5 +1,6 @@
 package io.stowage.columns.vector;
 
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.lang.ref.SoftReference;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -145,6 +146,8 @@ public final class VectorArena {
     @SuppressWarnings("ThreadLocalUsage") // All instances are static.
     private final ThreadLocal<SoftReference<Deque<A>>> ofThreads = new ThreadLocal<>();
 
+    private volatile SoftReference<Deque<A>> shared = new SoftReference<>(null);
+
     SpareArrays(int elementBytes, IntFunction<A> allocator, Consumer<A> overwriter) {
       this.arrayBytes = elementBytes * LENGTH;
       this.allocator = allocator;
@@ -152,6 +155,20 @@ public final class VectorArena {
     }
 
     Deque<A> ofThisThread() {
+      return Thread.currentThread().isVirtual() ? ofVirtualThreads() : ofPlatformThread();
+    }
+
+    /** A virtual thread serves one call, and would allocate every array anew. */
+    private Deque<A> ofVirtualThreads() {
+      Deque<A> arrays = shared.get();
+      if (arrays == null) {
+        arrays = new ConcurrentLinkedDeque<>();
+        shared = new SoftReference<>(arrays);
+      }
+      return arrays;
+    }
+
+    private Deque<A> ofPlatformThread() {
       SoftReference<Deque<A>> known = ofThreads.get();
       Deque<A> arrays = known == null ? null : known.get();
       if (arrays == null) {
@@ -209,7 +226,8 @@ public final class VectorArena {
       if (OVERWRITES) {
         lent.forEach(spares.overwriter);
       }
-      while (!lent.isEmpty() && kept().size() < MOST_BYTES / spares.arrayBytes) {
+      int room = lent.isEmpty() ? 0 : MOST_BYTES / spares.arrayBytes - kept().size();
+      for (; room > 0 && !lent.isEmpty(); room--) {
         kept.addLast(lent.removeLast());
       }
       lent.clear();

@@ -48,11 +48,14 @@ final class FingerprintResponder {
   }
 
   List<byte[]> answer(List<OutputBlock> blocks) {
-    return switch (query.question()) {
-      case FingerprintQuery.ListBelow(int limit) -> list(blocks, limit);
-      case FingerprintQuery.RowsWith(ImmutableBytes wanted) ->
-          select(blocks, FingerprintList.decode(wanted.shared()).membership());
-    };
+    List<byte[]> answer =
+        switch (query.question()) {
+          case FingerprintQuery.ListBelow(int limit) -> list(blocks, limit);
+          case FingerprintQuery.RowsWith(ImmutableBytes wanted) ->
+              select(blocks, FingerprintList.decode(wanted.shared()).membership());
+        };
+    arena.recycle();
+    return answer;
   }
 
   private List<byte[]> list(List<OutputBlock> blocks, int limit) {

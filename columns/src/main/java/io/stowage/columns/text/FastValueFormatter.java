@@ -126,9 +126,10 @@ public final class FastValueFormatter {
     if (day < FIRST_DAY || day > LAST_DAY) {
       return false;
     }
-    digits(GregorianDateMath.year(day), 4);
-    field('-', GregorianDateMath.month(day));
-    field('-', GregorianDateMath.dayOfMonth(day));
+    long fields = GregorianDateMath.fields(day);
+    digits(fields >> Short.SIZE, 4);
+    field('-', (int) (fields >> Byte.SIZE) & 0xFF);
+    field('-', (int) fields & 0xFF);
     return true;
   }
 

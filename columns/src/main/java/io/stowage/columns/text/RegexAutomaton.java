@@ -34,6 +34,9 @@ final class RegexAutomaton {
   /** The ranges that anchors tell apart begin at these. */
   private static final String NEIGHBOUR_BOUNDARIES = "\n\0130:A[_`a{";
 
+  private static final Neighbour[] ASCII_NEIGHBOURS =
+      IntStream.range(0, ASCII).mapToObj(RegexAutomaton::neighbourOfAscii).toArray(Neighbour[]::new);
+
   private record State(BitSet instructions, Neighbour behind) {}
 
   private final RegexProgram program;
@@ -165,10 +168,14 @@ final class RegexAutomaton {
     if (!hasAnchors) {
       return Neighbour.NONE;
     }
-    boolean isInWord =
-        character == '_'
-            || (character > 0 && character < ASCII && Character.isLetterOrDigit(character));
-    return isInWord ? Neighbour.WORD : character == '\n' ? Neighbour.NEWLINE : Neighbour.OTHER;
+    return character >= 0 && character < ASCII ? ASCII_NEIGHBOURS[character] : Neighbour.OTHER;
+  }
+
+  private static Neighbour neighbourOfAscii(int character) {
+    if (character == '_' || Character.isLetterOrDigit(character)) {
+      return Neighbour.WORD;
+    }
+    return character == '\n' ? Neighbour.NEWLINE : Neighbour.OTHER;
   }
 
   @SuppressWarnings("EnumOrdinal") // This is looked up for every text.

@@ -56,7 +56,7 @@ public final class GregorianDateMath {
    * Returns the date packed into a long: the day in the lowest byte, the month in the next, and the
    * year above them.
    */
-  private static long fields(long day) {
+  public static long fields(long day) {
     long quarterDays = 4 * (day + EPOCH) + 3;
     long inCentury = quarterDays % DAYS_PER_ERA | 3;
     long years = 100 * (quarterDays / DAYS_PER_ERA) + inCentury / 1461;

@@ -1,5 +1,6 @@
 package io.stowage.columns.vector;
 
+import java.util.stream.IntStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -23,6 +24,10 @@ public record TextChunks(
     boolean hasNulls) {
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** The mask of each count of bytes. Its length spares a check of the bounds. */
+  private static final long[] FIRST_BYTES =
+      IntStream.range(0, 16).mapToLong(TextChunks::firstBytes).toArray();
 
   /** The lengths are the caller's own, but the starts may be the vector's. */
   public static TextChunks of(TextVector text, VectorArena arena) {
@@ -105,7 +110,7 @@ public record TextChunks(
 
   private static void cut(int[] lengths, int skipped, int rows, long[] chunks) {
     for (int row = 0; row < rows; row++) {
-      chunks[row] &= firstBytes(lengths[row] - skipped);
+      chunks[row] &= FIRST_BYTES[Math.min(Math.max(lengths[row] - skipped, 0), Long.BYTES) & 15];
     }
   }
 

@@ -140,17 +140,6 @@ final class RegexAutomaton {
     }
   }
 
-  /** False if one character shows that no match begins at a position. It must read forwards. */
-  boolean mayMatchFrom(Utf8Slice text, int at) {
-    if (at < text.to && text.bytes[at] < 0) {
-      return true;
-    }
-    int state = startState(at == text.from ? Neighbour.NONE : neighbourOf(text.bytes[at - 1]));
-    int type = at == text.to ? classStarts.length : asciiClasses[text.bytes[at]];
-    int move = table[state + type];
-    return (move == UNKNOWN ? learn(state, type) : move) != 2 * DEAD;
-  }
-
   private static int codePoint(byte[] bytes, int lead, int length) {
     int codePoint = bytes[lead] & (0x7f >> length);
     for (int i = 1; i < length; i++) {

@@ -24,8 +24,7 @@ import org.jspecify.annotations.Nullable;
  * {@code (Mr|Mrs).*} the group takes {@code Mrs}, where most libraries would take the first branch.
  *
  * <p>To divide a text between two parts, it reads the first forwards and the rest backwards, and
- * chooses among the positions at which both are complete. Mostly the character after each of those
- * positions already leaves only one, as in {@code (\d+)-(.*)}.
+ * chooses among the positions at which both are complete.
  */
 final class RegexDissector {
   /** Beyond this many instructions in all, automata are made for one use. */
@@ -50,7 +49,6 @@ final class RegexDissector {
   private final class Part {
     private final Supplier<RegexNode> node;
     private final boolean forwards;
-    private @Nullable Part turned;
     private @Nullable RegexAutomaton kept;
 
     Part(Supplier<RegexNode> node, boolean forwards) {
@@ -63,22 +61,6 @@ final class RegexDissector {
       positions.clear();
       var _ = automaton().run(text, forwards ? from : to, forwards ? to : from, false, positions);
       return positions;
-    }
-
-    /** The only one of some positions at which it may begin, or -1. They count from an origin. */
-    int onlyStartAmong(BitSet positions, int origin) {
-      turned = turned == null ? new Part(node, true) : turned;
-      RegexAutomaton reader = turned.automaton();
-      int only = -1;
-      for (int at = positions.nextSetBit(0); at >= 0; at = positions.nextSetBit(at + 1)) {
-        if (reader.mayMatchFrom(text, origin + at)) {
-          if (only >= 0) {
-            return -1;
-          }
-          only = origin + at;
-        }
-      }
-      return only;
     }
 
     private RegexAutomaton automaton() {
@@ -151,12 +133,19 @@ final class RegexDissector {
         IntStream.range(1, nodes.size())
             .mapToObj(i -> new Part(() -> new Sequence(nodes.subList(i, nodes.size())), false))
             .toList();
+    List<EvidentDivision> evident =
+        IntStream.range(1, nodes.size())
+            .mapToObj(i -> EvidentDivision.between(nodes.get(i - 1), nodes.subList(i, nodes.size())))
+            .toList();
     List<Preference> preferences = nodes.stream().map(RegexNode::preference).toList();
     List<Step> steps = nodes.stream().map(this::stepOf).toList();
     return (from, to) -> {
       int start = from;
       for (int i = 0; i < rests.size(); i++) {
-        int end = divide(parts.get(i), rests.get(i), start, to, preferences.get(i));
+        int end = evident.get(i).endOf(text, start, to);
+        if (end == EvidentDivision.UNKNOWN) {
+          end = divide(parts.get(i), rests.get(i), start, to, preferences.get(i));
+        }
         steps.get(i).dissect(start, end);
         start = end;
       }
@@ -233,10 +222,6 @@ final class RegexDissector {
   private int divide(Part first, Part rest, int from, int to, Preference preference) {
     if (first.reach(from, to, ends).cardinality() == 1) {
       return from + ends.nextSetBit(0);
-    }
-    int only = rest.onlyStartAmong(ends, from);
-    if (only >= 0) {
-      return only;
     }
     var _ = rest.reach(from, to, restStarts);
     return from + common(0, preference);

@@ -194,13 +194,8 @@ public final class TimestampFormatter {
     Digits digits = digits(keyword);
     int width = padded || keyword.matches("MS|US|FF.|Y,YYY") ? digits.width() : 0;
     boolean hasComma = keyword.equals("Y,YYY");
-    boolean isPair = width == 2 && ordinal == null;
     return (text, time) -> {
       long value = digits.value().applyAsLong(time);
-      if (isPair && value >= 0 && value < 100) {
-        text.append((char) ('0' + value / 10)).append((char) ('0' + value % 10));
-        return;
-      }
       if (value < 0) {
         text.append('-');
       }

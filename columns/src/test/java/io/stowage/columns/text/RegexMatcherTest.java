@@ -1,5 +1,6 @@
 package io.stowage.columns.text;
 
+import io.stowage.columns.vector.TextVectorBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -83,5 +84,40 @@ final class RegexMatcherTest {
       assertThat(matcher.isFoundIn(Utf8Slice.of(text)))
           .isEqualTo(text.charAt(text.length() - 23) == 'a');
     }
+  }
+
+  /** A choice between two equal classes means the same, and has no evident division. */
+  @Test
+  void evidentDivisionsAreThoseOfTheAutomata() {
+    Random random = new Random(1);
+    List<String> classes = List.of("a", "b", "-", "ö", "[ab]", "[^a]", ".");
+    List<String> counts = List.of("", "", "+", "*", "?", "{2}", "{1,2}");
+    for (int expression = 0; expression < 1500; expression++) {
+      StringBuilder plain = new StringBuilder();
+      StringBuilder hidden = new StringBuilder();
+      for (int part = random.nextInt(4); part >= 0; part--) {
+        String characters = classes.get(random.nextInt(classes.size()));
+        String form = (random.nextInt(3) == 0 ? "%s%s" : "(%s%s)") + (random.nextInt(8) == 0 ? "$" : "");
+        String count = counts.get(random.nextInt(counts.size()));
+        plain.append(form.formatted(characters, count));
+        hidden.append(form.formatted("(?:" + characters + "|" + characters + ")", count));
+      }
+      var evident = new RegexMatcher(plain.toString(), "");
+      var general = new RegexMatcher(hidden.toString(), "");
+      for (int sample = 0; sample < 20; sample++) {
+        StringBuilder text = new StringBuilder();
+        random.ints(random.nextInt(8), 0, 4).forEach(i -> text.append(classes.get(i)));
+        assertThat(withGroupsMarked(evident, text.toString()))
+            .as("%s in %s", plain, text)
+            .isEqualTo(withGroupsMarked(general, text.toString()));
+      }
+    }
+  }
+
+  private static String withGroupsMarked(RegexMatcher matcher, String text) {
+    TextVectorBuilder out = new TextVectorBuilder(1);
+    matcher.replace(Utf8Slice.of(text), Utf8Slice.of("<\\1|\\2|\\3|\\4>"), out);
+    out.endRow();
+    return out.build().string(0);
   }
 }

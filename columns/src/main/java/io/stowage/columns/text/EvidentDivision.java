@@ -1,12 +1,13 @@
 package io.stowage.columns.text;
 
 import io.stowage.columns.text.RegexNode.Alternatives;
-import io.stowage.columns.text.RegexNode.Sequence;
-import io.stowage.columns.text.RegexNode.Repeat;
-import io.stowage.columns.text.RegexNode.Group;
 import io.stowage.columns.text.RegexNode.Anchor;
 import io.stowage.columns.text.RegexNode.Characters;
+import io.stowage.columns.text.RegexNode.Group;
+import io.stowage.columns.text.RegexNode.Repeat;
+import io.stowage.columns.text.RegexNode.Sequence;
 import java.util.List;
+
 /**
  * Finds where a part of a match ends without an automaton, if the expression allows only one place.
  * In {@code (\d+)-(.*)$} the first group ends after its digits, the dash after one character, and
@@ -77,7 +78,8 @@ interface EvidentDivision {
   private static RegexNode withoutGroups(RegexNode node) {
     return switch (node) {
       case Group group -> withoutGroups(group.body());
-      case Sequence(List<RegexNode> parts) when parts.size() == 1 -> withoutGroups(parts.getFirst());
+      case Sequence(List<RegexNode> parts) when parts.size() == 1 ->
+          withoutGroups(parts.getFirst());
       default -> node;
     };
   }

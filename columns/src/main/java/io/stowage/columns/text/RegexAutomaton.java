@@ -35,7 +35,9 @@ final class RegexAutomaton {
   private static final String NEIGHBOUR_BOUNDARIES = "\n\0130:A[_`a{";
 
   private static final Neighbour[] ASCII_NEIGHBOURS =
-      IntStream.range(0, ASCII).mapToObj(RegexAutomaton::neighbourOfAscii).toArray(Neighbour[]::new);
+      IntStream.range(0, ASCII)
+          .mapToObj(RegexAutomaton::neighbourOfAscii)
+          .toArray(Neighbour[]::new);
 
   private record State(BitSet instructions, Neighbour behind) {}
 

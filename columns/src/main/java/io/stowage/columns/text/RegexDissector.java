@@ -135,7 +135,8 @@ final class RegexDissector {
             .toList();
     List<EvidentDivision> evident =
         IntStream.range(1, nodes.size())
-            .mapToObj(i -> EvidentDivision.between(nodes.get(i - 1), nodes.subList(i, nodes.size())))
+            .mapToObj(
+                i -> EvidentDivision.between(nodes.get(i - 1), nodes.subList(i, nodes.size())))
             .toList();
     List<Preference> preferences = nodes.stream().map(RegexNode::preference).toList();
     List<Step> steps = nodes.stream().map(this::stepOf).toList();

@@ -1,10 +1,10 @@
 package io.stowage.columns.vector;
 
-import java.util.stream.IntStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * The text of a vector's rows, read eight bytes at a time and one column of chunks after the other,

@@ -1,8 +1,8 @@
 package io.stowage.columns.text;
 
-import io.stowage.columns.vector.TextVectorBuilder;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.columns.vector.TextVectorBuilder;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -97,7 +97,8 @@ final class RegexMatcherTest {
       StringBuilder hidden = new StringBuilder();
       for (int part = random.nextInt(4); part >= 0; part--) {
         String characters = classes.get(random.nextInt(classes.size()));
-        String form = (random.nextInt(3) == 0 ? "%s%s" : "(%s%s)") + (random.nextInt(8) == 0 ? "$" : "");
+        String form =
+            (random.nextInt(3) == 0 ? "%s%s" : "(%s%s)") + (random.nextInt(8) == 0 ? "$" : "");
         String count = counts.get(random.nextInt(counts.size()));
         plain.append(form.formatted(characters, count));
         hidden.append(form.formatted("(?:" + characters + "|" + characters + ")", count));

@@ -70,7 +70,8 @@ The change of layout then keeps the files, and repair moves half of them. A tabl
 | In steps; the holders computed the copies of one step of two | 2.5 | 0.05 s |
 | Calculated, if they compute all; none | 1.5; 3.5 | |
 
-Holders compute the copies of the system's large tasks whenever they have cores to spare, and not only on full links. Tables of under 256 MB still move in one job, since a busy group cannot wait for repair.
+Holders compute the copies of the system's large tasks whenever they have cores to spare, and not only on full links. Tables of under 256 MB still move in one job.
+We tried steps for those too, with every file of over 1 MB computed by its holders. A table of 30 MB then moved 3.0 and 3.5 times its size, against 2.3 in one job, since at most one holder of two made its own copy. The machine was very busy, and the cause was not found.
 Writing the cut files straight to their new workers was rejected: repair would move them back, and joins would move rows meanwhile. Narrowing still writes the table in one job, since files that were only kept would keep their tasks.
 
 ## Years of days

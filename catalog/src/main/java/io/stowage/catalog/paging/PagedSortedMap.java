@@ -157,7 +157,7 @@ public final class PagedSortedMap {
     root =
         rootOf(
             root.map(top -> changed(top, key, value))
-                .orElseGet(() -> changedPage(new byte[0], key, value)));
+                .orElseGet(() -> inPlaceOf(0, SortedPage.ofOne(key.bytes, value))));
     while (fresh.size() > MOST_FRESH_PAGES) {
       fresh.removeFirst().pageOut();
     }
@@ -166,7 +166,7 @@ public final class PagedSortedMap {
   private List<TreeNode> changed(TreeNode node, PageKey key, Optional<ByteString> value) {
     if (node.children.isEmpty()) {
       fresh.remove(node.first);
-      return changedPage(node.first.bytes(), key, value);
+      return inPlaceOf(node.first.length(), node.first.changed(key.bytes, value));
     }
     int child = node.childFor(key);
     List<TreeNode> children = new ArrayList<>(node.children);
@@ -174,10 +174,9 @@ public final class PagedSortedMap {
     return parentsOf(children);
   }
 
-  private List<TreeNode> changedPage(byte[] old, PageKey key, Optional<ByteString> value) {
-    List<SortedPage> pages = SortedPage.changed(old, key.bytes, value);
+  private List<TreeNode> inPlaceOf(int oldBytes, List<SortedPage> pages) {
     fresh.addAll(pages);
-    bytes += pages.stream().mapToLong(SortedPage::length).sum() - old.length;
+    bytes += pages.stream().mapToLong(SortedPage::length).sum() - oldBytes;
     return pages.stream().map(TreeNode::of).toList();
   }
 

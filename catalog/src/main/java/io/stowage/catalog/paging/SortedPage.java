@@ -4,7 +4,10 @@ import com.google.common.collect.Lists;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -18,10 +21,15 @@ import java.util.stream.Stream;
  */
 final class SortedPage {
   private static final int MOST_BYTES = 16 << 10;
+  private static final VarHandle LENGTH =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private final byte[] firstKey;
   private final int length;
   private volatile Supplier<byte[]> bytes;
+
+  /** Where some entry starts, near the last one that was sought. Threads may see any such place. */
+  private int finger;
 
   /** There must be at least one entry. */
   SortedPage(byte[] entries) {
@@ -72,17 +80,29 @@ final class SortedPage {
   }
 
   /** The pages that hold these entries once a key has been given a value, or has lost it. */
-  static List<SortedPage> changed(byte[] page, byte[] key, Optional<ByteString> value) {
+  List<SortedPage> changed(byte[] key, Optional<ByteString> value) {
+    byte[] page = bytes();
     int at = seek(page, key);
+    List<SortedPage> next = changed(page, at, key, value);
+    if (next.size() == 1 && at < next.getFirst().length) {
+      next.getFirst().finger = at;
+    }
+    return next;
+  }
+
+  /** The pages of a map that has only this key, if it has a value. */
+  static List<SortedPage> ofOne(byte[] key, Optional<ByteString> value) {
+    return changed(new byte[0], 0, key, value);
+  }
+
+  private static List<SortedPage> changed(
+      byte[] page, int at, byte[] key, Optional<ByteString> value) {
     int rest = hasAt(page, at, key) ? afterEntry(page, at) : at;
     if (page.length > 0
         && Math.max(page.length - (rest - at), value.map(ByteString::size).orElse(0))
             > MOST_BYTES) {
       // A large entry has a page of its own, which its neighbours need not copy.
-      return Stream.of(
-              pagesOf(page, 0, at),
-              changed(new byte[0], key, value),
-              pagesOf(page, rest, page.length))
+      return Stream.of(pagesOf(page, 0, at), ofOne(key, value), pagesOf(page, rest, page.length))
           .flatMap(List::stream)
           .toList();
     }
@@ -113,12 +133,22 @@ final class SortedPage {
         split(Arrays.copyOf(page, cut)), split(Arrays.copyOfRange(page, cut, page.length)));
   }
 
-  /** Where the first entry starts whose key is not less. */
-  private static int seek(byte[] page, byte[] key) {
-    int at = 0;
-    while (at < page.length && compareAt(page, at, key) < 0) {
+  /**
+   * Where the first entry starts whose key is not less. A large command goes through keys in order.
+   */
+  private int seek(byte[] page, byte[] key) {
+    int last = finger;
+    int at = compareAt(page, last, key) <= 0 ? last : 0;
+    last = at;
+    while (at < page.length) {
+      int order = compareAt(page, at, key);
+      last = order <= 0 ? at : last;
+      if (order >= 0) {
+        break;
+      }
       at = afterEntry(page, at);
     }
+    finger = last;
     return at;
   }
 
@@ -145,6 +175,6 @@ final class SortedPage {
   }
 
   private static int afterPart(byte[] page, int at) {
-    return at + Integer.BYTES + Ints.fromBytes(page[at], page[at + 1], page[at + 2], page[at + 3]);
+    return at + Integer.BYTES + (int) LENGTH.get(page, at);
   }
 }

@@ -11,6 +11,7 @@ import io.stowage.coordinator.workload.GroupLoadTracker.Load;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
@@ -172,7 +173,8 @@ public final class MirrorKeeper {
     for (long id : groups) {
       List<TableUse> uses =
           history.tableUses().mostReadIn(id, 2 * MOST_TABLES).stream()
-              .filter(use -> !PastTableName.isOne(use.table()))
+              .filter(
+                  use -> !PastTableName.isOne(use.table()) && !ObjectNames.isTemporary(use.table()))
               .toList();
       TableLookup found =
           uses.isEmpty()

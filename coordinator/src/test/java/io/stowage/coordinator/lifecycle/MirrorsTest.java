@@ -233,4 +233,17 @@ class MirrorsTest extends InMemoryClusterTestBase {
     runFor(Duration.ofMinutes(1), 50, 100);
     assertThat(mirrors()).hasSize(5);
   }
+
+  @Test
+  void tablesThatOnlyTheirSessionSeesOrThatAreGoneGetNoCopies() {
+    client.run("CREATE TEMP TABLE t AS TABLE a; CREATE SCHEMA s; CREATE TABLE s.gone AS TABLE a");
+    for (int read = 0; read < TableUse.OFTEN; read++) {
+      client.run(JOIN.formatted("t", "s.gone"));
+    }
+    client.run("DROP SCHEMA s CASCADE");
+    runFor(Duration.ofMinutes(1), 3, 6);
+
+    assertThat(cluster.catalog().topology().mirrorsOf(groupOf("a")).layouts()).hasSize(2);
+    assertThat(client.run(JOIN.formatted("t", "b"))).isEqualTo(JOINED);
+  }
 }

@@ -31,6 +31,8 @@ No other query of TPC-DS, and none of TPC-H, was filtered.
 **A wrong guess:** that the keys should cost at most an eighth of the input. At 600 workers that would have refused all but query 94.
 The rule now asks for a net saving of a third, and estimates the rows that are kept from the table's distinct keys.
 
+**What failed:** a partner that was a union was run alone, with the exchanges below it that belong to the join. The checker or the budget then stopped the job, in three of about 2,500 fuzzed ones. Such a partner is no longer measured.
+
 ## What it misses
 A job that has saved nothing yet cannot pay for the keys. Repeated keys are sent as often as the partner has them.
 A plan that `ReduceBySemiJoin` has already filtered by a coarser set of keys is left with an input too small to be filtered again.

@@ -15,6 +15,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.PlannedExchange;
 import io.stowage.model.type.DataSize;
 import java.util.List;
@@ -61,10 +62,17 @@ record PartnerKeyFilter(
             && join.folds().isEmpty()
             && !join.kind().keepsUnmatched(side)
             && !NaiveExchangePointFinder.isReplicated(exchange.input())
-            && (moves || ReadyFragmentFinder.canBeMaterialized(other))
+            && (moves || canRunAlone(other))
         ? Optional.of(
             new PartnerKeyFilter(join, side, exchange, moves ? other.input() : other, moves))
         : Optional.empty();
+  }
+
+  /** The exchanges directly below a union belong to the join, and must run in its stage. */
+  private static boolean canRunAlone(PhysicalPlan partner) {
+    return ReadyFragmentFinder.canBeMaterialized(partner)
+        && (!NaiveShuffleMeteringPoints.onlyPrepares(partner.operator())
+            || NaiveExchangePointFinder.movesNothing(partner));
   }
 
   private static PhysicalPlan unsorted(PhysicalPlan input) {

@@ -77,6 +77,18 @@ class KeysFirstTest {
     assertThat(sentKeys(fixture.runWithinBound(RELABELLED.formatted("reason >= 0")))).isFalse();
   }
 
+  @Test
+  void aPartnerOfWhichOnlyAPartMovesIsNotRunAlone() throws InterruptedException {
+    createParcels();
+    fixture.run(
+        "CREATE TABLE scans PARTITIONED BY HASH (n) AS SELECT i AS n, i * 7 % 60000 AS id FROM generate_series(1, 60000) g(i)");
+    fixture.settings = PlanRunnerFixture.SPREADING.with(TransformationMode.ALWAYS);
+    String sql =
+        "SELECT n FROM (SELECT id FROM claims UNION ALL SELECT id FROM scans WHERE n < 9) few LEFT JOIN scans USING (id)";
+
+    assertThat(fixture.run(sql).rows()).hasSameSizeAs(fixture.runNaively(sql).rows());
+  }
+
   /** Each job joins two tables in place, which pays for the filters that are forced on it. */
   @Test
   void randomJoinsKeepTheirRowsAndTheBound() throws InterruptedException {

@@ -133,3 +133,37 @@ More bytes were sent because free links no longer make workers code hard. The re
 
 ## One worker on each of 130 machines, with capped links and faults
 **The question.** The two runs above had three workers on each core, free links and no faults. The target has one worker on each machine, links of 100 Mbit/s, pauses and kills. Does the scheduler hold there, and what limits the rate?
+
+This is 0062ef1b7, with the tables of the runs above. Each worker had 2.8 GB, and each catalog member four cores. All 5,083 answers were right, and no job failed.
+
+**At the target's rate for each machine it meets the goals for latency, also under faults. It sustains about four times that rate, which is half of the limit. A pause still costs a large job its whole exchange.**
+
+| 13,000 jobs an hour, links of 100 Mbit/s | Small | Medium | Large |
+|---|---|---|---|
+| Typical job; slowest 1%, s, before the faults | 0.55; **3.7** | 1.5; 5.5 | 3.8; 5.7 |
+| The same from the first fault on | 0.94; **9.2** | 2.1; 12.2 | 24; 47 |
+| GB exchanged; counted as repeated | 6; 0.4 | 6.3; 0.2 | 15; **47** |
+
+The faults came within 135 s: two pauses of 8 s, a machine destroyed, a coordinator and a catalog member killed, and a rack of 20 cut off for 40 s. The load took 270 s with all cores busy, mostly generating rows.
+
+| 60,000 jobs an hour for 120 s, the same links | Small | Its slowest 1% | Medium | Large |
+|---|---|---|---|---|
+| **Typical job; slowest 1%, s** | **2.8; 18** | 21; 41 | **5.5; 40** | **20; 72** |
+| Its processor s; MB sent; workers | 0.25; 3.7; 16 | 1.2; 60; 15 | 3.1; 56; 64 | 32; 430; 128 |
+| Exchange and write: mean s until half; 90%; all workers had finished | 1.3; 2.8; 3.2 | 7.9; 18; 20 | 2.2; 3.8; 6.6 | 8; 14; 20 |
+| *% of the jobs' time* | | | | |
+| Computing | 2 | 2 | 2 | 2 |
+| Receiving exchanges; syncing and sending copies | 23; 27 | 28; 33 | 22; 10 | 22; 19 |
+| Waiting for a core behind tasks; behind other threads or the host | 15; 5 | 12; 8 | 5; 5 | 12; 3 |
+| Calls, and having no task; the commit | 6; 7 | 2; 1 | 3; 5 | 4; 2 |
+| The long tail | 15 | 14 | 48 | 36 |
+| *Why the last were last, % of the tail* | | | | |
+| A copy; a sender; its queue; more work or a repeat | 48; 9; 37; 2 | 47; 29; 23; 0 | 34; 24; 33; 5 | 45; 5; 27; 20 |
+
+Nothing was repeated, and about 55,000 jobs an hour ended while they arrived. With the last large job's end, 53 s later, the night did 40,900.
+Its 102 GB would take 63 s of all links, and its tasks 29 s of all cores, so **the limit is about 114,000 an hour**.
+The machines' cores were 51% in the worker, 20% in the kernel and the tunnel, 8% taken by the host and 21% idle. Their links were 42% full.
+Of the workers' samples, tasks had 43%, coding pages 22%, Netty 12% and the optimizing compiler 8%. The queries that check the outputs were a fifth of the tasks' time.
+
+## One worker on each of 493 machines
+**The question.** What grows with the cluster: exchanges among hundreds of workers, the coordinators' cost for a large job, heartbeats and connections? 130 machines cannot tell, and this size has [a baseline](target-mix-on-500-machines.md).

@@ -92,3 +92,11 @@ The first try had tables of days of 5 TB, which the system began to widen while 
 ## Conditions on system tables
 The simplifier went through the whole condition for each row, so an IN list cost its length times the rows. Rows now pass the workers' compiled filter, in batches that double, so that a LIMIT still reads few.
 A batch that fails is tried row by row, and a row that fails is left to a worker, as before.
+
+## Reads that pile up
+On 600 workers the leader once had 26,204 reads waiting for the state's lock, and did not recover. A caller asks again after 2 s, and its first read stayed in the queue.
+`ReadQueue` now drops a read whose caller has left. It also lets one read at a time ask for the lock, so that a command waits behind at most one.
+
+We had guessed that our own export of `system.stages` set it off. A profile on 493 machines showed a likelier cause: a fifth of the leader's samples were snapshots of all tables, taken under the lock.
+Any ordinary user's query of any system table took one, since her rights were part of it, and the benchmark's users ask once in each session. That cost grows with the rate times the tables.
+Her rights to tables are now fetched only by a system table that lists some. One that does still costs a pass over all tables under the lock.

@@ -20,11 +20,11 @@ public record VisibilityFinder(AccessControl access) {
   public SystemTableVisibility visibilityFor(
       UserIdentity principal, Function<String, Optional<String>> nameOf, boolean hasSchemas) {
     CatalogUser user = access.requireUser(principal);
-    CatalogUser login = access.requireLogin(principal);
+    SystemTableVisibility own = withoutTables(principal);
     return new SystemTableVisibility(
-        login.withLogin(login.password(), user.superuser()),
-        principal.role(),
-        access.has(user, Privilege.SELECT, Privilege.JOBS),
+        own.user(),
+        own.role(),
+        own.allJobs(),
         tablesOpenTo(user, _ -> true, nameOf, hasSchemas),
         tablesOpenTo(
             user,
@@ -40,6 +40,18 @@ public record VisibilityFinder(AccessControl access) {
                         && access.mayRead(principal, key))
             .flatMap(key -> nameOf.apply(key).stream())
             .collect(Collectors.toSet()));
+  }
+
+  public SystemTableVisibility withoutTables(UserIdentity principal) {
+    CatalogUser user = access.requireUser(principal);
+    CatalogUser login = access.requireLogin(principal);
+    return new SystemTableVisibility(
+        login.withLogin(login.password(), user.superuser()),
+        principal.role(),
+        access.has(user, Privilege.SELECT, Privilege.JOBS),
+        Optional.of(Set.of()),
+        Optional.of(Set.of()),
+        Set.of());
   }
 
   /**

@@ -202,6 +202,10 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   record ReadVisibility(UserIdentity user) implements CatalogQuery<SystemTableVisibility> {}
 
+  /** Likewise, but the answer shows her no table, and so costs the same among any number. */
+  record ReadVisibilityWithoutTables(UserIdentity user)
+      implements CatalogQuery<SystemTableVisibility> {}
+
   /**
    * Has the leader keep what the system tables now list for a user, and returns the id by which a
    * {@link SnapshotQuery} reads that.

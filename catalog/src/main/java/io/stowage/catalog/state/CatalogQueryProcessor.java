@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
+import io.stowage.catalog.access.VisibilityFinder;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.TableGrant;
@@ -202,6 +203,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ListGrantsAfter(Optional<TableGrant> after) ->
           ready(NamespaceReader.pageOf(reader.grants(), after));
       case CatalogQuery.ReadVisibility(UserIdentity user) -> ready(reader.visibilityFor(user));
+      case CatalogQuery.ReadVisibilityWithoutTables(UserIdentity user) ->
+          ready(new VisibilityFinder(accessControl).withoutTables(user));
       case CatalogQuery.OpenListingSnapshot(UserIdentity user) ->
           ready(snapshots.add(snapshot(names, user)));
       case CatalogQuery.OpenListingSnapshotAtBegin(String token) ->

@@ -64,7 +64,7 @@ final class HistorySystemTables {
               moment("taken_at", backup -> unlessZero(backup.takenAt())),
               SystemTable.truth("keeps_files", BackupSummary::keepsFiles)),
           (sources, pushdown) ->
-              pushdown.visibility().user().superuser()
+              pushdown.ownRights().user().superuser()
                   ? sources.catalog().call(new CatalogQuery.ListBackups()).stream()
                   : Stream.empty());
 

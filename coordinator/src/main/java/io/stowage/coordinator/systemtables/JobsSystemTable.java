@@ -134,7 +134,7 @@ final class JobsSystemTable {
         .map(
             row ->
                 new JobRow(
-                    row.job(), row.activity(), pushdown.visibility().seesFiguresOf(row.job())));
+                    row.job(), row.activity(), pushdown.ownRights().seesFiguresOf(row.job())));
   }
 
   private static Optional<Map<Long, JobActivity>> activities(
@@ -180,7 +180,7 @@ final class JobsSystemTable {
                         pushdown.isDescending("id"),
                         pushdown.reads("sql_text"),
                         Math.clamp(pushdown.limit().end(), SHORTEST_PAGE, CatalogQuery.MAX_PAGE))))
-        .filter(job -> job.submission().isListed() && pushdown.visibility().includes(job));
+        .filter(job -> job.submission().isListed() && pushdown.ownRights().includes(job));
   }
 
   private static JobFilter filter(SystemTablePushdown pushdown) {
@@ -191,9 +191,9 @@ final class JobsSystemTable {
             pushdown.atLeast("submitted_at") / MICROS_PER_MILLI,
             pushdown.atMost("submitted_at") / MICROS_PER_MILLI),
         pushdown.texts("job_key"),
-        pushdown.visibility().allJobs()
+        pushdown.ownRights().allJobs()
             ? pushdown.texts("user_name")
-            : List.of(pushdown.visibility().user().name()),
+            : List.of(pushdown.ownRights().user().name()),
         pushdown.texts("target"),
         Stream.of(JobState.values()).filter(state -> states.contains(state.toString())).toList());
   }

@@ -71,7 +71,7 @@ final class NightSystemTables {
           (sources, pushdown) ->
               nights(sources, pushdown, "night_id", "night")
                   .flatMap(
-                      night -> stepsOf(night, sources.catalog(), pushdown.visibility().reader())));
+                      night -> stepsOf(night, sources.catalog(), pushdown.ownRights().reader())));
 
   private NightSystemTables() {}
 
@@ -82,7 +82,7 @@ final class NightSystemTables {
   private static Stream<Night> nights(
       SystemTableSources sources, SystemTablePushdown pushdown, String id, String name) {
     List<String> names = pushdown.texts(name);
-    return new NightReader(sources.catalog(), pushdown.visibility().reader())
+    return new NightReader(sources.catalog(), pushdown.ownRights().reader())
         .nightsAfter(Math.max(1, pushdown.atLeast(id)) - 1)
         .takeWhile(night -> night.id() <= pushdown.atMost(id))
         .filter(night -> names.isEmpty() || names.contains(night.name()));

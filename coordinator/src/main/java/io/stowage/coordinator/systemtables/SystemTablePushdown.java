@@ -1,5 +1,6 @@
 package io.stowage.coordinator.systemtables;
 
+import java.util.function.Supplier;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.FunctionCall;
@@ -22,10 +23,16 @@ import java.util.stream.Stream;
  * that it need not list everything, and which rows the user may see.
  *
  * @param limit which of the rows that pass the filter are wanted
+ * @param ownRights who the user is, and which jobs she sees. It shows no table.
+ * @param allRights costs the catalog a pass over its tables, so only those ask that list some
  */
 record SystemTablePushdown(
-    Scan scan, Limit limit, List<Field> fields, SystemTableVisibility visibility) {
+    Scan scan, Limit limit, List<Field> fields, SystemTableVisibility ownRights, Supplier<SystemTableVisibility> allRights) {
   private static final int MOST_VALUES = 100;
+
+  SystemTableVisibility visibility() {
+    return allRights.get();
+  }
 
   /** The values that the filter allows for a column, if it names a few with = or IN. */
   <V extends Value> Optional<Stream<V>> values(String field, Class<V> kind) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.systemtables;
 
+import io.stowage.catalog.request.CatalogQuery.ReadVisibilityWithoutTables;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
@@ -142,19 +143,27 @@ public final class SystemTableScanInliner {
           limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);
       Limit wanted = ordersByOwnColumns ? limit : NO_LIMIT;
       List<Field> fields = table.table().fields();
-      if (scan.table().equals(Privilege.AUDIT)) {
-        // Whoever may read it sees all its rows.
-        var all = new SystemTablePushdown(scan, wanted, fields, SystemTableVisibility.OF_ADMIN);
+      // Whoever may read the audit sees all its rows.
+      boolean isAudit = scan.table().equals(Privilege.AUDIT);
+      UserIdentity viewer = isAudit ? UserIdentity.ADMIN : user;
+      var pushdown =
+          new SystemTablePushdown(
+              scan,
+              wanted,
+              fields,
+              viewer.equals(UserIdentity.ADMIN)
+                  ? SystemTableVisibility.OF_ADMIN
+                  : sources.catalog().call(new ReadVisibilityWithoutTables(viewer)),
+              Suppliers.memoize(() -> visibilityOf(viewer, sources.catalog())));
+      if (isAudit) {
         return audit == AuditParts.STORED
             ? plan
-            : new AuditScan(sources.catalog(), all)
+            : new AuditScan(sources.catalog(), pushdown)
                 .plan(
                     reader,
                     audit == AuditParts.RECENT_AND_STORED,
                     lastColumnId.get()::incrementAndGet);
       }
-      SystemTablePushdown pushdown =
-          new SystemTablePushdown(scan, wanted, fields, visibilityOf(user, sources.catalog()));
       return new SystemTableRowCollector(pushdown, table.deliversInOrder(pushdown), reader)
           .collect(table.rows(sources, pushdown));
     }

@@ -2,6 +2,8 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import io.stowage.catalog.request.CatalogQuery;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.coordinator.admission.AdmissionCapacity;
@@ -53,6 +55,21 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
     assertThat(estimated.findValues("kept")).isNotEmpty().noneMatch(JsonNode::asBoolean);
     assertThat(client.run("EXPLAIN (SELECT k FROM t)")).contains("Scan t");
     assertThat(client.error("EXPLAIN (FORMAT XML) SELECT 1")).startsWith("0A000");
+  }
+
+  @Test
+  void aUserWhoAsksForHerJobsDoesNotHaveTheCatalogListItsTables() {
+    makeT("");
+    client.run("CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON t TO ann");
+    SessionTestClient ann = cluster.first().connect("ann");
+    ann.run("SELECT count(*) FROM t");
+    var listed = new AtomicBoolean();
+    cluster.first().before(CatalogQuery.OpenListingSnapshot.class, () -> listed.set(true));
+
+    assertThat(ann.run("SELECT user_name FROM system.jobs")).isEqualTo("ann");
+    assertThat(listed).isFalse();
+    assertThat(ann.run("SELECT name FROM system.tables")).isEqualTo("t");
+    assertThat(listed).isTrue();
   }
 
   @Test

@@ -30,6 +30,12 @@ record ArrivalMix(long seed, int jobs, int seconds, int users, List<FreightTable
           new SizeClass("medium", 0.09, 3, 100, 40),
           new SizeClass("large", 0.01, 1, 3300, 40));
 
+  /**
+   * The sets of a size take turns at so many seeds. Each seed needs its own references, but with
+   * only one, a job that read the wrong schema would still be right.
+   */
+  private static final int SEEDS_PER_SIZE = 3;
+
   private static final int ONE_SET_JOBS = 9_000;
   private static final int ONE_SET_SECONDS = 3_600;
   private static final int ONE_SET_USERS = 300;
@@ -63,6 +69,7 @@ record ArrivalMix(long seed, int jobs, int seconds, int users, List<FreightTable
               .doubleValue();
       // By Zipf's law, the n-th set of a size gets 1/n of the jobs of the first.
       double weights = IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum();
+      int[] turns = seeds.ints(SEEDS_PER_SIZE, 0, Integer.MAX_VALUE).toArray();
       for (int rank = 1; rank <= count; rank++) {
         sets.add(
             FreightTableSet.unanswered(
@@ -70,7 +77,7 @@ record ArrivalMix(long seed, int jobs, int seconds, int users, List<FreightTable
                 size.name(),
                 size.share() / rank / weights,
                 scale,
-                seeds.nextInt(Integer.MAX_VALUE),
+                turns[rank % SEEDS_PER_SIZE],
                 size.distinctJobs()));
       }
     }
@@ -86,14 +93,21 @@ record ArrivalMix(long seed, int jobs, int seconds, int users, List<FreightTable
     return Math.toIntExact(Math.max(1, Math.round(count)));
   }
 
-  /** This mix with another state of the set in the same schema. */
-  ArrivalMix with(FreightTableSet changed) {
+  /** The first set of each kind. The others have the rows and the jobs of one of these. */
+  List<FreightTableSet> distinctSets() {
+    return sets.stream()
+        .filter(set -> sets.stream().filter(set::isTwinOf).findFirst().orElseThrow().equals(set))
+        .toList();
+  }
+
+  /** This mix with the answers of that set, which are its twins' too. */
+  ArrivalMix with(FreightTableSet answered) {
     return new ArrivalMix(
         seed,
         jobs,
         seconds,
         users,
-        sets.stream().map(set -> set.schema().equals(changed.schema()) ? changed : set).toList());
+        sets.stream().map(set -> set.isTwinOf(answered) ? set.answeredBy(answered.reference(), answered.checksums()) : set).toList());
   }
 
   static ArrivalMix read(Path file) throws IOException {

@@ -36,6 +36,11 @@ record FreightTableSet(
     return new FreightTableSet(schema, size, share, scale, seed, distinctJobs, answers, source);
   }
 
+  /** Whether it has the same rows and jobs. */
+  boolean isTwinOf(FreightTableSet other) {
+    return scale == other.scale && seed == other.seed && distinctJobs == other.distinctJobs;
+  }
+
   /** Their names do not have the schema. */
   List<WorkloadTable> tables() {
     return new FreightWorkload(scale, seed).tables();

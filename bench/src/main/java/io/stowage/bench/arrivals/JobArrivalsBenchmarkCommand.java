@@ -172,7 +172,7 @@ public final class JobArrivalsBenchmarkCommand implements Callable<Integer> {
     ArrivalMix mix = known;
     try (StowageSystemUnderTest other =
         new StowageSystemUnderTest(urls, planner.equals("blind") ? "aware" : "blind")) {
-      for (FreightTableSet set : known.sets()) {
+      for (FreightTableSet set : known.distinctSets()) {
         if (set.checksums().isEmpty() || set.reference().equals(planner)) {
           Stopwatch clock = Stopwatch.createStarted();
           mix = mix.with(ReferenceAnswers.byPlanner(set, other));

@@ -68,7 +68,7 @@ public final class ReferenceChecksumsCommand implements Callable<Integer> {
     }
     ArrivalMix mix =
         machines == null ? ArrivalMix.oneSet(scale, seed, jobs) : ArrivalMix.target(machines, seed);
-    for (FreightTableSet set : mix.sets()) {
+    for (FreightTableSet set : mix.distinctSets()) {
       boolean inReach = set.scale() <= duckDbScale;
       command
           .commandLine()

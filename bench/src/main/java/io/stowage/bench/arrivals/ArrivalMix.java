@@ -107,7 +107,13 @@ record ArrivalMix(long seed, int jobs, int seconds, int users, List<FreightTable
         jobs,
         seconds,
         users,
-        sets.stream().map(set -> set.isTwinOf(answered) ? set.answeredBy(answered.reference(), answered.checksums()) : set).toList());
+        sets.stream()
+            .map(
+                set ->
+                    set.isTwinOf(answered)
+                        ? set.answeredBy(answered.reference(), answered.checksums())
+                        : set)
+            .toList());
   }
 
   static ArrivalMix read(Path file) throws IOException {

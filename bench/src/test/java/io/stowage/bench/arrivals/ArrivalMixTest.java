@@ -26,7 +26,9 @@ final class ArrivalMixTest {
     assertThat(mix.sets().stream().collect(groupingBy(FreightTableSet::scale, counting())))
         .isEqualTo(Map.of(5.0, 30L, 100.0, 3L, 3300.0, 1L));
     assertThat(mix.distinctSets())
-.extracting(FreightTableSet::seed).hasSize(3 + 3 + 1).doesNotHaveDuplicates();
+        .extracting(FreightTableSet::seed)
+        .hasSize(3 + 3 + 1)
+        .doesNotHaveDuplicates();
     assertThat(mix.jobs() * 3600 / mix.seconds()).isEqualTo(100_000);
     assertThat(mix.users()).isEqualTo(3000);
     assertThat(mix.sets().getLast().tables()).isNotEmpty();

@@ -2,10 +2,10 @@ package io.stowage.catalog.state;
 
 import static com.google.common.collect.ImmutableSortedMap.toImmutableSortedMap;
 
-import io.stowage.catalog.access.VisibilityFinder;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.access.VisibilityFinder;
 import io.stowage.catalog.audit.AuditLog;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.systemtables;
 
-import java.util.function.Supplier;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.FunctionCall;
@@ -15,6 +14,7 @@ import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -27,7 +27,11 @@ import java.util.stream.Stream;
  * @param allRights costs the catalog a pass over its tables, so only those ask that list some
  */
 record SystemTablePushdown(
-    Scan scan, Limit limit, List<Field> fields, SystemTableVisibility ownRights, Supplier<SystemTableVisibility> allRights) {
+    Scan scan,
+    Limit limit,
+    List<Field> fields,
+    SystemTableVisibility ownRights,
+    Supplier<SystemTableVisibility> allRights) {
   private static final int MOST_VALUES = 100;
 
   SystemTableVisibility visibility() {

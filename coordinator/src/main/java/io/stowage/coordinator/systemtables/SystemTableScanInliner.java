@@ -1,10 +1,10 @@
 package io.stowage.coordinator.systemtables;
 
-import io.stowage.catalog.request.CatalogQuery.ReadVisibilityWithoutTables;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery.ReadVisibility;
+import io.stowage.catalog.request.CatalogQuery.ReadVisibilityWithoutTables;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.expr.Column;

@@ -2,10 +2,9 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.concurrent.atomic.AtomicBoolean;
-import io.stowage.catalog.request.CatalogQuery;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.execution.task.OperatorOutputObserver;
 import java.io.IOException;
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -60,7 +60,10 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
   @Test
   void aUserWhoAsksForHerJobsDoesNotHaveTheCatalogListItsTables() {
     makeT("");
-    client.run("CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON t TO ann");
+    cluster
+        .first()
+        .connect("admin")
+        .run("CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON t TO ann");
     SessionTestClient ann = cluster.first().connect("ann");
     ann.run("SELECT count(*) FROM t");
     var listed = new AtomicBoolean();

@@ -167,3 +167,54 @@ Of the workers' samples, tasks had 43%, coding pages 22%, Netty 12% and the opti
 
 ## One worker on each of 493 machines
 **The question.** What grows with the cluster: exchanges among hundreds of workers, the coordinators' cost for a large job, heartbeats and connections? 130 machines cannot tell, and this size has [a baseline](target-mix-on-500-machines.md).
+
+There were three coordinators of eight cores, and three catalog members of four. The tables were 330 GB. The small sets took turns at six seeds, the two medium ones shared one, and the large set had 12 different jobs.
+Jobs arrived at 50,000 an hour for 300 s, on links of 100 Mbit/s. From 160 s on a worker paused for 8 s, a machine was destroyed, a coordinator and a catalog member were killed, and a rack was cut off for 40 s.
+
+The first night ran 94f4425a8. The second ran 6a7d45087 with two later commits on placement and compilers, four minutes after all nodes had restarted on it. All 10,033 jobs that ended were right, and none failed.
+
+**Small jobs' slowest 1% takes 13 to 16 s, where it took 57 without a cap. That misses the goal of 10, mostly while a large exchange runs. The cores are two thirds full, and at 1,000 machines this mix will fill them.**
+
+| Typical job; slowest 1%, s | 04b6a0b5, free links | First night | Second night |
+|---|---|---|---|
+| Small, before the faults | 5.7; 57 | 1.4; **15.8** | 1.1; **13.3** |
+| Small, from the first fault on | ; 93 | 1.9; 15.4 | 2.4; **38.8** |
+| Medium, before | 22; 127 | 5.4; 27 | 4.6; 28 |
+| Large, before; typical from the first fault on | 124 | 14; 76; 28 | 18; 91; 38 |
+| GB exchanged; copied; counted as repeated | | 221; 144; 145 | 223; 169; 134 |
+| The tasks' processor s, and their checks' | | 21,700 and 5,300 | 23,700 and 5,600 |
+| The night, s; jobs an hour | | 375; 40,000 | 424; 35,400 |
+
+The baseline's typical times are of its whole night. **The limit** for the first night is 59 s of all links and 55 s of all cores, or about 250,000 jobs an hour. For the typical small job it is 0.06 s, and for the large one 0.6.
+
+| First night | Small | Its slowest 1% | Medium | Large |
+|---|---|---|---|---|
+| Its processor s; MB sent; workers | 0.36; 3.8; 16 | 0.83; 13; 20 | 5.2; 64; 64 | 192; 1,121; 464 |
+| Scan: mean s until half; 90%; all workers had finished | 0.08; 0.3; 0.5 | 0.2; 0.9; 1.8 | 0.3; 0.8; 1.4 | 2.1; 3.7; 5.7 |
+| Exchange and write | 1.1; 2.3; 3.1 | 3; 7.4; 12 | 3.1; 5.2; 7.7 | 9.1; 12; 21 |
+| *% of the jobs' time* | | | | |
+| Computing | 3 | 1 | 3 | 4 |
+| Receiving exchanges; syncing and sending copies | 28; 9 | 30; 3 | 23; 7 | 19; 7 |
+| Waiting for a core behind tasks; behind other threads or the host | 8; 7 | 7; 4 | 9; 6 | 10; 4 |
+| Calls, and having no task; the commit | 6; 12 | 3; 10 | 5; 9 | 9; 6 |
+| The long tail | 27 | 42 | 36 | 42 |
+| *Why the last were last, % of the tail* | | | | |
+| A copy; its input; its queue; more work or a repeat | 32; 34; 22; 6 | 23; 52; 19; 5 | 33; 19; 24; 15 | 25; 17; 17; 37 |
+| The same in the second night | 11; 26; 46; 7 | | 14; 21; 45; 14 | 22; 8; 40; 24 |
+
+The stages are those of a third of the jobs and of all that took over 6 s, so these shares lean towards the slow ones. The machines' cores were 41% in the worker, 19% in the kernel and the tunnel, 8% taken by the host and 32% idle. Their links were 22% full.
+The load took 340 s on free links.
+
+### What stands in the way
+1. **The mix grows faster than the cluster.** Large jobs become both larger and more frequent, so a machine of 1,000 has twice the large jobs' work of one of 500. Coding pages took 22% of the workers' samples and computed copies 13%, while links were mostly idle.
+2. **A large exchange holds up small jobs.** In the slowest, one receiver waited 10 to 19 s for a few megabytes while the others waited half a second.
+3. **A task that waits behind other jobs' tasks was not moved.** In the load one waited 75 s while 97% of the workers were idle.
+4. **A relay that is made again fetches its group's whole input through one link,** which took up to 60 s. Most repeated bytes are of one template, `handovers`, whose exchange is 120 GB before it is coded.
+5. **A restart under load is slow.** In the first minute after it, tasks took four to five times their processor time, and some small jobs 40 s.
+6. A fifth of the catalog leader's time went into [snapshots that no query needed](catalog-costs.md#reads-that-pile-up).
+
+### A member that had diverged
+In the second night the killed member was the leader, and no job ended for 30 s. The new leader said that the catalog had gone back in time. Then the lead changed again, and all went on. So one member's state differed from the others', since that verdict is logged and would otherwise have stopped all three.
+
+The likely cause is our own swap of two unreleased builds of one cluster version. The second has the audit and the first does not, so each member gained other records as it replayed the log from its own snapshot. The command that archives the audit then fails on some members only.
+A released log does not do that, since the audit begins with the logged change of version. We did not reproduce it. **Nothing compares the members' states while they run,** so a divergence shows only when that member leads.

@@ -63,15 +63,15 @@ class JobVisibilityTest extends InMemoryClusterTestBase {
     cluster
         .first()
         .connect("admin")
-        .run("CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON t TO ann");
-    SessionTestClient ann = cluster.first().connect("ann");
-    ann.run("SELECT count(*) FROM t");
+        .run("CREATE USER bea PASSWORD 'secret'; GRANT SELECT ON t TO bea");
+    SessionTestClient bea = cluster.first().connect("bea");
+    bea.run("SELECT count(*) FROM t");
     var listed = new AtomicBoolean();
     cluster.first().before(CatalogQuery.OpenListingSnapshot.class, () -> listed.set(true));
 
-    assertThat(ann.run("SELECT user_name FROM system.jobs")).isEqualTo("ann");
+    assertThat(bea.run("SELECT user_name FROM system.jobs")).isEqualTo("bea");
     assertThat(listed).isFalse();
-    assertThat(ann.run("SELECT name FROM system.tables")).isEqualTo("t");
+    assertThat(bea.run("SELECT name FROM system.tables")).isEqualTo("t");
     assertThat(listed).isTrue();
   }
 

@@ -32,6 +32,13 @@ The geometric mean went too far on links of 12 Mbit/s: a third to a half of the 
 The constants were chosen on that one record. The last row would keep the invariant, that a free link is never at its limit, at the cost of capped links. So the invariant is **not quite met**: on a machine that is
 overloaded four times, a few transfers in a hundred still misjudge their link. So may a new worker's first few, since a link counts as possibly slow until it has proved quick.
 
+## Cores that are nearly full
+On 493 machines at 100 Mbit/s, workers spent a third of their time on coding pages and computing copies, while links were 22% full and cores 68%. Part of that was [pressure that was not the link's](flow-control.md#a-busy-peer-is-not-a-full-link).
+Two more things were changed, by reasoning and without a measurement of their own.
+
+- The time that a host takes counted as idle, so the most starved machines seemed to have the most to spare. It now counts as used.
+- A link that was the limit only now and then could fill the cores to 55% with the hardest coding, and to 80% with computed copies. Those limits now hold only for a saturated link, and otherwise they are 39 and 56%.
+
 ## Capped links
 These runs, of 60 jobs on eight workers at 12 Mbit/s, used the geometric mean without the last changes. They settle nothing, since idle cores decide how much is coded and computed, and other programs had the cores.
 

@@ -22,5 +22,12 @@ had run queues of 15, and lost 40% to their hosts. G1 would shorten them by 40%,
 
 **With over 4 GB of heap for each core, a worker uses G1.** The other collectors' pauses came to about 0.3 s for each gigabyte and core, and there G1 cost nothing. With less heap for each core it [had cost 11%](warm-up.md).
 
+## What fills a heap in a large exchange
+Sixteen workers of 600 MB shared six cores, loaded 30 million rows and repartitioned them all. Each had three full collections in the exchange's 14 s, because whatever outlives one young collection is promoted.
+At most 153 MB survived one, of 218 that operators may use, nearly all in arrays of rows. The longest took 0.33 s. So we found nothing that grows, and the fleet's pauses were starvation, as we had inferred.
+The collector now goes [before other workers' tasks](serving-first.md). On 130 machines with one worker of 2.8 GB each, no heartbeat was late for a collection even before that.
+
+One thing has no bound of its own: the answers that wait for a sender's link. Each receiver's window limits its part, which at 100 Mbit/s comes to about 100 MB for 1,000 receivers. A slow link among fast ones could make it more.
+
 ## What failed
 We first gave each worker of one cluster another collector, and found them within 6% of each other. But idle workers take tasks from busy ones, which makes all equally busy whatever their speed.

@@ -7,8 +7,8 @@ With enough jobs waiting, capped links are 85% full, and about 60% of their byte
 from tasks that read only files, which two other workers have too. [The alternatives](page-encoding.md) were two copies with lineage, parity, and references to the input's columns.
 
 ## How it works
-1. When a task ends, its writer compares the task's time, divided by its cores, with the time that its link needs for the files (`ComputedCopyPolicy`). The time is that on a core
-   or waiting for the disk, since a holder must read the input too. Tasks that spilled, and outputs under 16 KB, are always sent.
+1. When a task ends, its writer compares the task's time, divided by its cores, with the time that its link needs for the files (`ComputedCopyPolicy`). The time is its processor time
+   and that of waiting for the disk, since a holder must read the input too. Tasks that spilled, and outputs under 16 KB, are always sent.
 2. It sends both holders the stage, the task, and for each file its row groups, coding levels and SHA-256.
 3. A holder declines if its cores are over 80% busy or it lacks an input. Otherwise it writes `StagedFiles`, which nothing can read, list or sync.
    They enter the store only if every digest is equal, and the holder answers once they are synced.
@@ -40,6 +40,19 @@ aa00aaab with seed 421, and their 120 checksums agreed. Exchanges were then 845 
 |---|---|---|---|---|
 | `never` | 4,718; 4,667; 4,204 | 1,819; 1,819; 2,014 | 816; 818; 824 | 376; 335; 368 |
 | `auto` | 5,307; 5,604; 4,793 | 1,497; 1,479; 1,634 | 513; 488; 457 | 401; 422; 447 |
+
+## Why not all that could be computed is
+We traced every copy of two nights of 80 jobs on eight workers, at 12 and 8 Mbit/s, on a machine with a load of about 70. In the second, workers were told to ignore that load. Tasks without an exchange wrote 53% of the copies' bytes in both.
+
+| % of the copies' bytes | First | Second |
+|---|---|---|
+| Computed | 0 | 20 |
+| The holders' cores were busy, or in a few cases they lacked an input | 34 | 11 |
+| The writer did not yet know that its link was slow | 13 | 14 |
+| The task seemed to take too long | 5 | 7 |
+
+The third row lies almost wholly in the first 15 s after the benchmark caps the links, so it belongs to short runs. `WireDelay` needs three late answers, and a chunk that was sized for a free link takes seconds. Trusting one would take every pause for a full link.
+The last row came from the clock on the wall, which counted the writer's waits for its core. Now only processor time and disks count. What that gains was not measured, and the rest of the gap is open.
 
 ## Why the link's zstd gained nothing
 The second line was a disappointment, and had the same cause as that older puzzle. The benchmark caps the links after loading, when the congestion windows have grown to 10 MB.

@@ -1,5 +1,7 @@
 package io.stowage.worker.replica;
 
+import java.lang.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.plan.TableWrite;
@@ -33,13 +35,19 @@ public final class WritingTask {
   /** A replicated table is small, and its holders pass it on to each other. */
   private static final int MOST_COMPUTING_HOLDERS = 3;
 
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
   private final Stage stage;
   private final Task task;
   private final LocalDataFileStore store;
   private final ComputedCopyPolicy policy;
   private final List<WorkerId> targets;
   private final StreamingFileSink sink;
+
+  /** What repeating it would cost. Its waits for a processor say nothing of another holder. */
   private final LongSupplier runningClock;
+
+
   private final long startedAt;
   private List<WrittenFile> written = List.of();
   private long nanos;
@@ -66,7 +74,7 @@ public final class WritingTask {
             sender.laggingLast(targets.stream()).stream().findFirst(),
             LinkUser.of(stage),
             this::mayCompute);
-    this.runningClock = () -> System.nanoTime() - checkpoint.suspendedNanos();
+    this.runningClock = () -> THREADS.getCurrentThreadCpuTime() + checkpoint.diskWaitNanos();
     this.startedAt = runningClock.getAsLong();
   }
 
@@ -75,7 +83,7 @@ public final class WritingTask {
     return sink;
   }
 
-  /** Must be called as soon as the run has ended. */
+  /** Must be called as soon as the run has ended, on its thread. */
   public void finished(TaskResult result) {
     nanos = runningClock.getAsLong() - startedAt;
     written = result.written();

@@ -8,7 +8,8 @@ import java.util.function.DoubleSupplier;
 
 /**
  * The share of the machine's processor time, or of its container's, that was recently used. Unlike
- * a worker's own count it includes other workers, the compilers, the kernel, and what the host of a virtual machine takes.
+ * a worker's own count it includes other workers, the compilers, the kernel, and what the host of a
+ * virtual machine takes.
  */
 public final class MachineLoadMeter implements DoubleSupplier {
   private static final long PERIOD_NANOS = 1_000_000_000L;
@@ -25,7 +26,9 @@ public final class MachineLoadMeter implements DoubleSupplier {
     if (System.nanoTime() - measuredAt >= PERIOD_NANOS) {
       measuredAt = System.nanoTime();
       double load = system.getCpuLoad();
-      share = recent.advance(measuredAt, load > 0 ? Math.min(1, load / (1 - stolen.shareSinceLastCall())) : 0);
+      share =
+          recent.advance(
+              measuredAt, load > 0 ? Math.min(1, load / (1 - stolen.shareSinceLastCall())) : 0);
     }
     return share;
   }

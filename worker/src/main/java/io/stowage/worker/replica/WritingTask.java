@@ -1,7 +1,5 @@
 package io.stowage.worker.replica;
 
-import java.lang.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.plan.TableWrite;
@@ -20,6 +18,8 @@ import io.stowage.storage.store.StagedFiles;
 import io.stowage.storage.write.WrittenFile;
 import io.stowage.worker.thread.ProcessPriorities;
 import io.stowage.worker.transfer.LinkUser;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -46,7 +46,6 @@ public final class WritingTask {
 
   /** What repeating it would cost. Its waits for a processor say nothing of another holder. */
   private final LongSupplier runningClock;
-
 
   private final long startedAt;
   private List<WrittenFile> written = List.of();

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -23,11 +22,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProcessPriorities {
   private static final Path THREADS = Path.of("/proc/self/task");
 
-  /** The quick compiler takes little time, and all other threads are slow until it has run. */
-  private static final Map<String, ThreadPriority> COMPILERS =
-      Map.of(
-          "C1 CompilerThre", ThreadPriority.SHORT_WORK,
-          "C2 CompilerThre", ThreadPriority.LONG_WORK);
+  /**
+   * The quick compiler is not lowered: it takes little time, and serving is slow until it has run.
+   */
+  private static final String OPTIMIZING_COMPILER = "C2 CompilerThre";
 
   private static final long GATHERING_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -44,7 +42,7 @@ public final class ProcessPriorities {
     if (Files.isDirectory(THREADS)) {
       var priorities = new ProcessPriorities();
       priorities.starter.execute(ProcessPriorities::startThreadsOfTheJdk);
-      priorities.lowerCompilers();
+      priorities.lowerOptimizingCompiler();
       enabled = priorities;
     }
   }
@@ -70,13 +68,12 @@ public final class ProcessPriorities {
     Niceness.set(kernelThread, baseNiceness + priority.niceness);
   }
 
-  /** The JVM's further compiler threads are started by these, and so are low too. */
-  private void lowerCompilers() {
+  /** Any lower, and a cold worker on a full core would stay cold for longer. */
+  private void lowerOptimizingCompiler() {
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(THREADS)) {
       for (Path thread : threads) {
-        ThreadPriority priority = COMPILERS.get(nameOf(thread));
-        if (priority != null) {
-          apply(Integer.parseInt(thread.getFileName().toString()), priority);
+        if (nameOf(thread).equals(OPTIMIZING_COMPILER)) {
+          apply(Integer.parseInt(thread.getFileName().toString()), ThreadPriority.SHORT_WORK);
         }
       }
     } catch (IOException _) {

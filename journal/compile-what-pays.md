@@ -59,6 +59,15 @@ The first two had the JVM's thresholds, and jobs were not spread. The guess had 
 | One of four coordinators, at scale 0.01: its jobs 1-400 | 53 + 64 | 55 + 30 |
 | 401-1,000 | 36 + 8.0 | 39 + 6.8 |
 
+In TPC-DS's jobs 516 to 1,030 that became 57 + 9.8 against 60 + 6.2, which is even.
+
+**On a full core** the compilers' priority matters more than the thresholds. Cold workers were each pinned to one core, at scale 0.3. Milliseconds for each of their first 160 jobs, without the compilers:
+
+| Niceness of the quick and the optimizing compiler | The JVM's thresholds | Now |
+|---|---|---|
+| 5 and 10, [as at first](serving-first.md) | 36 | 41 |
+| 0 | 31 | 32 |
+
 ## A shorter training
 | Rounds of small jobs | A worker's time in the training | Jobs 1-400 | 401-800 | 801-1,200 |
 |---|---|---|---|---|
@@ -85,8 +94,8 @@ Jobs 401 to 800 in the shape of `night-1`, by profile, at a load of 160. Each fl
 | Part | ms for a job | Floor | What would close the gap |
 |---|---|---|---|
 | Tasks: scans, operators, writers, outputs | 96 | Not studied here | |
-| Compilers | 87 here; 45 in a run at a load of 117 | 0 | A JDK whose cache holds compiled code |
-| Workers: calls, codecs, waking threads | 50 | 10 | A call wakes six threads. Answering notices on the I/O thread would spare a fifth of those. |
+| Compilers | 87, with a niceness that put their work off; 45 in an earlier run without | 0 | A JDK whose cache holds compiled code |
+| Workers: calls, codecs, waking threads | 50 | 10 | A call wakes six threads. By estimate, answering notices on the I/O thread would spare a fifth of those. |
 | Workers: files, syncs and copies | 35 | 10 | [A log for small files](fixed-cost-of-a-job.md#syncs) |
 | Workers: serving and fetching exchanges | 15 | 8 | |
 | Workers: scheduling, the collector, the rest | 17 | 8 | |

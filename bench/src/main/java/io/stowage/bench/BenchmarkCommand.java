@@ -3,6 +3,7 @@ package io.stowage.bench;
 import io.stowage.bench.arrivals.JobArrivalsBenchmarkCommand;
 import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
 import io.stowage.bench.controlplane.CatalogNightsCommand;
+import io.stowage.bench.controlplane.StandInFleetCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
 import io.stowage.bench.controlplane.DurabilityCommand;
 import io.stowage.bench.controlplane.JobLatencyCommand;
@@ -52,6 +53,7 @@ import picocli.CommandLine.ScopeType;
       HostileStatementFuzzer.class,
       ControlPlaneThroughputCommand.class,
       CatalogNightsCommand.class,
+      StandInFleetCommand.class,
       DurabilityCommand.class,
       JobLatencyCommand.class,
       LoadScalingCommand.class,

@@ -28,8 +28,12 @@ final class StandInOptions {
   @Option(names = "--slowdown", paramLabel = "FACTOR", description = "How much slower those are.")
   double slowdown = 3;
 
+  StubPace usualPace() {
+    return new StubPace(cores, nanosPerRow, Duration.ofMillis(roundTripMillis));
+  }
+
   List<StubPace> paces() {
-    var usual = new StubPace(cores, nanosPerRow, Duration.ofMillis(roundTripMillis));
+    StubPace usual = usualPace();
     return IntStream.range(0, workers)
         .mapToObj(index -> (long) index * slow % workers < slow ? usual.slowedBy(slowdown) : usual)
         .toList();

@@ -2,6 +2,7 @@ package io.stowage.bench.controlplane;
 
 import io.stowage.protocol.link.NetworkLinkLoad;
 import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.link.WorkerPace;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -16,6 +17,9 @@ import java.util.function.Supplier;
  * keeps its time even if it is cancelled.
  */
 final class StubTaskQueue {
+  /** Its heartbeats give the time of so many rows as that of a fixed piece of work. */
+  private static final int REFERENCE_ROWS = 10_000;
+
   private final StubPace pace;
   private final LongSupplier nanoClock;
   private final PriorityQueue<Long> coresFreeAt = new PriorityQueue<>();
@@ -58,7 +62,8 @@ final class StubTaskQueue {
         (double) taskEnds.size() / pace.cores(),
         !taskEnds.isEmpty(),
         false,
-        List.of());
+        List.of())
+        .with(new WorkerPace(0, 0, REFERENCE_ROWS * pace.nanosPerRow() / 1e9, 0, 0));
   }
 
   private void forgetEndedBy(long now) {

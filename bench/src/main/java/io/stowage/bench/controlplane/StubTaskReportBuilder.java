@@ -79,7 +79,7 @@ record StubTaskReportBuilder(Stage stage, Task task) {
     TaskInput source = task.sources().get(number);
     long rows =
         source == null
-            ? Math.ceilDiv(read * node.estimate().rows(), expected)
+            ? (long) Math.ceil((double) read * node.estimate().rows() / expected)
             : given(source, node, number);
     nodes.set(number, new DataSize(rows, rows * (1 + (long) Long.BYTES * node.columns().size())));
     return nodes.get(number);

@@ -39,6 +39,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -51,6 +52,7 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   private static final int REMEMBERED_TASKS = 1024;
 
   private final ImmutableBytes sketch;
+  private final AtomicLong receivedTasks = new AtomicLong();
   private final Map<WorkerId, StubWorker> peers;
   private volatile StubTaskQueue queue = new StubTaskQueue(StubPace.AT_ONCE, System::nanoTime);
   private final StubFileSet files = new StubFileSet();
@@ -69,6 +71,7 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    receivedTasks.addAndGet(tasks.size());
     List<TaskReport> reports =
         tasks.stream().map(task -> new StubTaskReportBuilder(stage, task).report(sketch)).toList();
     return queue.run(
@@ -82,6 +85,10 @@ final class StubWorker implements WorkerApi, WorkerFileInventory {
   /** For the tasks that come from now on. */
   void setPace(StubPace pace) {
     queue = new StubTaskQueue(pace, System::nanoTime);
+  }
+
+  long receivedTasks() {
+    return receivedTasks.get();
   }
 
   WorkerLoad currentLoad() {

@@ -66,6 +66,17 @@ final class StubWorkerPool implements AutoCloseable {
                     holder -> Objects.requireNonNull(workers.get(holder)).assumeStored(file.id())));
   }
 
+  /** Their numbers of cores must stay as they were. */
+  void setPaces(List<StubPace> paces) {
+    for (int i = 0; i < paces.size(); i++) {
+      Objects.requireNonNull(workers.get(idOf(i))).setPace(paces.get(i));
+    }
+  }
+
+  long receivedTasks() {
+    return workers.values().stream().mapToLong(StubWorker::receivedTasks).sum();
+  }
+
   WorkerId stopOne() {
     presences.removeLast().close();
     return idOf(presences.size());

@@ -68,6 +68,10 @@ record ScoreboardLine(
               ScoreboardRows::asReported,
               "uneven-fleet --scale=1 --seconds=60 --warmup-seconds=240" + SHARED_CORES),
           of(
+              "stand-in-fleet",
+              ScoreboardRows::asReported,
+              "stand-in-fleet --workers=1000 --slow=30 --slowdown=4 --row-nanos=200 --round-trip-ms=2"),
+          of(
               "long-job",
               ScoreboardRows::asReported,
               "long-job --scale=3 --seconds=600 --repeats=1 --faults=kills,pauses,restarts"

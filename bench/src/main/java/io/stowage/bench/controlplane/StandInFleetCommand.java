@@ -1,0 +1,133 @@
+package io.stowage.bench.controlplane;
+
+import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.runner.NamedFigures;
+import io.stowage.bench.systems.CpuTimeByRoleMeter;
+import io.stowage.bench.systems.LocalClusterController;
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.TemporaryClusterOptions;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code ./stowage bench stand-in-fleet}: what a few slow workers cost a job that spans a large
+ * cluster, and what a task costs the coordinator.
+ */
+@Command(
+    name = "stand-in-fleet",
+    description =
+        "Times a wide job on equal stand-in workers, and with some slow ones. The coordinator and the catalog are real, but no answer is checked.",
+    showDefaultValues = true)
+public final class StandInFleetCommand implements Callable<Integer> {
+  /** Heartbeats show a change of speed within this. */
+  private static final Duration NOTICE = Duration.ofSeconds(8);
+
+  /** The second table has this many times the rows, and so is cut into more tasks. */
+  private static final int LARGER = 16;
+
+  private static final String JOB =
+      "CREATE OR REPLACE TABLE output AS SELECT count(*) AS n, sum(a.v + b.v + %1$d) AS total FROM %2$s a JOIN %2$s b ON b.id = a.k";
+
+  @Spec CommandSpec command;
+  @Mixin TemporaryClusterOptions premises;
+  @Mixin StandInOptions standIns;
+
+  @Option(names = "--rows", paramLabel = "N", description = "For each worker.")
+  long rows = 20_000_000;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "Jobs of each measurement.")
+  int jobs = 3;
+
+  @Option(names = "--json", paramLabel = "FILE", description = "Writes the figures there too.")
+  Optional<Path> json = Optional.empty();
+
+  private int constant;
+
+  private record Measurement(double seconds, double tasks, double coordinatorMicrosPerTask) {}
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    NamedFigures figures;
+    try (TemporaryFolder scratch = premises.scratch();
+        LocalClusterController cluster = premises.cluster(scratch)) {
+      cluster.start(
+          List.of("--workers=0", "--catalogs=1", "--coordinator-memory=4g", "--layout-budget=0"));
+      ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
+      try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
+          var system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
+        workers.start(Collections.nCopies(standIns.workers, StubPace.AT_ONCE), scratch.folder());
+        figures = measure(cluster, workers, system);
+      }
+    }
+    command.commandLine().getOut().println(figures);
+    if (json.isPresent()) {
+      new ObjectMapper().writeValue(json.get().toFile(), figures);
+    }
+    return ExitCode.OK;
+  }
+
+  private NamedFigures measure(
+      LocalClusterController cluster, StubWorkerPool workers, StowageSystemUnderTest system)
+      throws IOException, InterruptedException, SQLException {
+    create("usual", rows, system);
+    create("larger", LARGER * rows, system);
+    var _ = run("larger", cluster, workers, system);
+    Measurement few = run("usual", cluster, workers, system);
+    Measurement many = run("larger", cluster, workers, system);
+
+    workers.setPaces(Collections.nCopies(standIns.workers, standIns.usualPace()));
+    Thread.sleep(NOTICE);
+    Measurement equal = run("usual", cluster, workers, system);
+    workers.setPaces(standIns.paces());
+    Thread.sleep(NOTICE);
+    Measurement uneven = run("usual", cluster, workers, system);
+    return new NamedFigures()
+        .add("slow_ratio", uneven.seconds() / equal.seconds())
+        .add("equal_s", equal.seconds())
+        .add("uneven_s", uneven.seconds())
+        .add("equal_tasks", equal.tasks())
+        .add("uneven_tasks", uneven.tasks())
+        .add("few_tasks", few.tasks())
+        .add("few_us_per_task", few.coordinatorMicrosPerTask())
+        .add("many_tasks", many.tasks())
+        .add("many_us_per_task", many.coordinatorMicrosPerTask());
+  }
+
+  private void create(String table, long rowsPerWorker, StowageSystemUnderTest system)
+      throws SQLException {
+    system.submit(
+        "CREATE TABLE %s PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT i AS id, i * 7 AS k, i * 3 AS v FROM generate_series(1::bigint, %d) g(i)"
+            .formatted(table, rowsPerWorker * standIns.workers));
+  }
+
+  private Measurement run(
+      String table,
+      LocalClusterController cluster,
+      StubWorkerPool workers,
+      StowageSystemUnderTest system)
+      throws IOException, SQLException {
+    var meter = new CpuTimeByRoleMeter(cluster.nodes());
+    long tasksBefore = workers.receivedTasks();
+    long start = System.nanoTime();
+    for (int i = 0; i < jobs; i++) {
+      system.submit(JOB.formatted(++constant, table));
+    }
+    double seconds = (double) (System.nanoTime() - start) / 1e9;
+    double tasks = (double) (workers.receivedTasks() - tasksBefore);
+    return new Measurement(seconds / jobs, tasks / jobs, 1e3 * meter.millis("coordinator") / tasks);
+  }
+}

@@ -25,19 +25,24 @@ import picocli.CommandLine.Spec;
 
 /**
  * {@code ./stowage bench stand-in-fleet}: what a few slow workers cost a job that spans a large
- * cluster, and what a task costs the coordinator.
+ * cluster, and what a task costs the coordinator, and how long small jobs queue on one narrow table.
  */
 @Command(
     name = "stand-in-fleet",
     description =
-        "Times a wide job on equal stand-in workers, and with some slow ones. The coordinator and the catalog are real, but no answer is checked.",
+        "Times a wide job on equal stand-in workers and with some slow ones, and many small jobs on one table. The coordinators and the catalog are real, but no answer is checked.",
     showDefaultValues = true)
 public final class StandInFleetCommand implements Callable<Integer> {
   /** Heartbeats show a change of speed within this. */
   private static final Duration NOTICE = Duration.ofSeconds(8);
 
-  /** The second table has this many times the rows, and so is cut into more tasks. */
+  /** The other tables have so many times fewer and more rows, and are cut accordingly. */
+  private static final int SMALLER = 40;
+
   private static final int LARGER = 16;
+  private static final int HOT_ROWS = 2_000_000;
+  private static final int HOT_CLIENTS = 16;
+  private static final Duration HOT_TIME = Duration.ofSeconds(20);
 
   private static final String JOB =
       "CREATE OR REPLACE TABLE output AS SELECT count(*) AS n, sum(a.v + b.v + %1$d) AS total FROM %2$s a JOIN %2$s b ON b.id = a.k";
@@ -52,10 +57,19 @@ public final class StandInFleetCommand implements Callable<Integer> {
   @Option(names = "--jobs", paramLabel = "N", description = "Jobs of each measurement.")
   int jobs = 3;
 
+  @Option(names = "--parts", split = ",", paramLabel = "PART", description = "Of ${COMPLETION-CANDIDATES}.")
+  List<Part> parts = List.of(Part.values());
+
   @Option(names = "--json", paramLabel = "FILE", description = "Writes the figures there too.")
   Optional<Path> json = Optional.empty();
 
   private int constant;
+
+  enum Part {
+    COST,
+    SLOW,
+    HOT
+  }
 
   private record Measurement(double seconds, double tasks, double coordinatorMicrosPerTask) {}
 
@@ -65,7 +79,7 @@ public final class StandInFleetCommand implements Callable<Integer> {
     try (TemporaryFolder scratch = premises.scratch();
         LocalClusterController cluster = premises.cluster(scratch)) {
       cluster.start(
-          List.of("--workers=0", "--catalogs=1", "--coordinator-memory=4g", "--layout-budget=0"));
+          List.of("--workers=0", "--catalogs=1", "--coordinators=2", "--coordinator-memory=4g", "--layout-budget=0"));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
       try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
           var system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
@@ -83,35 +97,75 @@ public final class StandInFleetCommand implements Callable<Integer> {
   private NamedFigures measure(
       LocalClusterController cluster, StubWorkerPool workers, StowageSystemUnderTest system)
       throws IOException, InterruptedException, SQLException {
-    create("usual", rows, system);
-    create("larger", LARGER * rows, system);
-    var _ = run("larger", cluster, workers, system);
-    Measurement few = run("usual", cluster, workers, system);
-    Measurement many = run("larger", cluster, workers, system);
-
-    workers.setPaces(Collections.nCopies(standIns.workers, standIns.usualPace()));
-    Thread.sleep(NOTICE);
-    Measurement equal = run("usual", cluster, workers, system);
-    workers.setPaces(standIns.paces());
-    Thread.sleep(NOTICE);
-    Measurement uneven = run("usual", cluster, workers, system);
-    return new NamedFigures()
-        .add("slow_ratio", uneven.seconds() / equal.seconds())
-        .add("equal_s", equal.seconds())
-        .add("uneven_s", uneven.seconds())
-        .add("equal_tasks", equal.tasks())
-        .add("uneven_tasks", uneven.tasks())
-        .add("few_tasks", few.tasks())
-        .add("few_us_per_task", few.coordinatorMicrosPerTask())
-        .add("many_tasks", many.tasks())
-        .add("many_us_per_task", many.coordinatorMicrosPerTask());
+    NamedFigures figures = new NamedFigures();
+    if (parts.contains(Part.SLOW)) {
+      create("usual", rows * standIns.workers, system);
+      var _ = run("usual", cluster, workers, system);
+      setPaces(workers, Collections.nCopies(standIns.workers, standIns.usualPace()));
+      Measurement equal = run("usual", cluster, workers, system);
+      setPaces(workers, standIns.paces());
+      Measurement uneven = run("usual", cluster, workers, system);
+      figures
+          .add("slow_ratio", uneven.seconds() / equal.seconds())
+          .add("equal_s", equal.seconds())
+          .add("uneven_s", uneven.seconds())
+          .add("equal_tasks", equal.tasks())
+          .add("uneven_tasks", uneven.tasks());
+      setPaces(workers, Collections.nCopies(standIns.workers, StubPace.AT_ONCE));
+    }
+    if (parts.contains(Part.COST)) {
+      create("smaller", rows * standIns.workers / SMALLER, system);
+      create("larger", LARGER * rows * standIns.workers, system);
+      var _ = run("larger", cluster, workers, system);
+      Measurement few = run("smaller", cluster, workers, system);
+      Measurement many = run("larger", cluster, workers, system);
+      figures
+          .add("few_tasks", few.tasks())
+          .add("few_us_per_task", few.coordinatorMicrosPerTask())
+          .add("many_tasks", many.tasks())
+          .add("many_us_per_task", many.coordinatorMicrosPerTask());
+    }
+    if (parts.contains(Part.HOT)) {
+      create("hot", HOT_ROWS, system);
+      var _ = runHot(system);
+      setPaces(workers, Collections.nCopies(standIns.workers, standIns.usualPace()));
+      double[] millis = runHot(system);
+      figures
+          .add("hot_jobs_per_s", (double) millis.length / HOT_TIME.toSeconds())
+          .add("hot_p50_ms", Percentiles.percentile(millis, 50))
+          .add("hot_p99_ms", Percentiles.percentile(millis, 99));
+    }
+    return figures;
   }
 
-  private void create(String table, long rowsPerWorker, StowageSystemUnderTest system)
-      throws SQLException {
+  private static void setPaces(StubWorkerPool workers, List<StubPace> paces)
+      throws InterruptedException {
+    workers.setPaces(paces);
+    Thread.sleep(NOTICE);
+  }
+
+  private void create(String table, long count, StowageSystemUnderTest system) throws SQLException {
     system.submit(
         "CREATE TABLE %s PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT i AS id, i * 7 AS k, i * 3 AS v FROM generate_series(1::bigint, %d) g(i)"
-            .formatted(table, rowsPerWorker * standIns.workers));
+            .formatted(table, count));
+  }
+
+  /** Returns the jobs' times in ascending order. */
+  private double[] runHot(StowageSystemUnderTest system) throws IOException, InterruptedException {
+    int first = ++constant;
+    return ClosedLoopJobSubmitter.run(
+            system,
+            HOT_CLIENTS,
+            HOT_TIME,
+            (client, n) ->
+                ClosedLoopJobSubmitter.job(
+                    "output_" + client,
+                    "",
+                    "SELECT k, sum(v + %d) * %d AS total FROM hot GROUP BY k".formatted(n, first)))
+        .stream()
+        .mapToDouble(Double::doubleValue)
+        .sorted()
+        .toArray();
   }
 
   private Measurement run(

@@ -473,6 +473,10 @@ public final class AttemptDataTracker implements DataLocations {
     }
   }
 
+  int coresOf(WorkerId worker) {
+    return topology.worker(worker).map(it -> it.spec().cores()).orElse(1);
+  }
+
   /** The worker's incarnation as this attempt last saw it, or -1 if it is unknown. */
   long incarnationOf(WorkerId worker) {
     return topology.worker(worker).map(RegisteredWorker::incarnation).orElse(-1L);

@@ -156,7 +156,7 @@ final class DispatchFacts implements Facts<TaskExecution> {
   @Override
   public Condition conditionOf(WorkerId worker) {
     return new Condition(
-        data.topology().worker(worker).map(it -> it.spec().cores()).orElse(1),
+        data.coresOf(worker),
         load.speed(worker),
         load.tasksPerCore(worker),
         load.isLagging(worker));

@@ -188,7 +188,14 @@ final class SchedulerDriver {
     byId.values().forEach(run -> run.started(worker));
     running.put(batch, call);
     usedWorkers.add(worker);
-    var _ = call.outcomes().whenComplete((_, _) -> ended.add(call));
+    Runnable dequeue = execution.clusterLoad().noteMessage(worker, (double) tasks.size() / data.coresOf(worker));
+    var _ =
+        call.outcomes()
+            .whenComplete(
+                (_, _) -> {
+                  dequeue.run();
+                  ended.add(call);
+                });
   }
 
   private void explain(Batch<TaskExecution> batch) {
@@ -243,10 +250,9 @@ final class SchedulerDriver {
         sent(recall.batch())
             .map(it -> List.copyOf(Maps.filterValues(it.tasksById(), offered::contains).keySet()))
             .orElse(List.of());
-    int cores = data.topology().worker(recall.helper()).map(it -> it.spec().cores()).orElse(1);
     var _ =
         execution
-            .surrender(recall.batch().worker(), ids, cores)
+            .surrender(recall.batch().worker(), ids, data.coresOf(recall.helper()))
             .thenAccept(given -> ended.add(new DispatchEvent.Recalled(recall, given)));
   }
 

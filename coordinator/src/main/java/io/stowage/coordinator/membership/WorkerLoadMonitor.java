@@ -27,6 +27,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
   private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
+  private final WorkerQueues queues = new WorkerQueues();
   private final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
   private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
   private final WorkerHealthTracker health = new WorkerHealthTracker();
@@ -41,6 +42,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     }
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
+    queues.noteHeartbeat(worker, load.tasksPerCore());
     note(saturated, worker, load.link().isSaturated() && !load.link().wasIdleSince(link(worker)));
     note(busy, worker, load.link().isBusy());
     loads.put(worker, load);
@@ -118,6 +120,16 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   @Override
   public double tasksPerCore(WorkerId worker) {
     return averageTasks.getOrDefault(worker, 0.0);
+  }
+
+  @Override
+  public double queueNow(WorkerId worker) {
+    return queues.queueOf(worker);
+  }
+
+  @Override
+  public Runnable noteMessage(WorkerId worker, double tasksPerCore) {
+    return queues.noteMessage(worker, tasksPerCore);
   }
 
   @Override

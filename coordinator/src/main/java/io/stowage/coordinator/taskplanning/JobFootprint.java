@@ -349,7 +349,7 @@ public final class JobFootprint {
         Math.max(1, machines().count(machine)),
         spec.map(WorkerSpec::cores).orElse(1),
         load.speed(worker),
-        load.tasksPerCore(worker),
+        load.queueNow(worker),
         load.networkMayDelay(worker));
   }
 

@@ -59,6 +59,16 @@ public interface ClusterLoad {
   /** The worker's unfinished tasks for each of its cores, averaged over some seconds. */
   double tasksPerCore(WorkerId worker);
 
+  /** With how many tasks a further one would share its core, if it were sent now. */
+  default double queueNow(WorkerId worker) {
+    return tasksPerCore(worker);
+  }
+
+  /** Notes tasks that are sent to a worker, and returns what to run once they have ended. */
+  default Runnable noteMessage(WorkerId worker, double tasksPerCore) {
+    return () -> {};
+  }
+
   /** What the worker was doing at its latest heartbeat. */
   WorkerActivity activity(WorkerId worker);
 

@@ -109,15 +109,11 @@ final class DispatchFacts implements Facts<TaskExecution> {
     return run.stage().onlyForwards() ? List.of() : candidates.candidatesOf(run);
   }
 
-  /**
-   * Tasks that are repeated keep the whole job waiting, so they are spread even if joined. A second
-   * layout lies on only two members of a copyset, and nobody waits for it.
-   */
+  /** Tasks that are repeated keep the whole job waiting, so they are spread even if joined. */
   @Override
   public boolean isPinned(TaskExecution run) {
     return run.assignment().readsAlignedOutputs()
-        || (run.stage().plan().operator() instanceof TableWrite plan
-            && SecondLayout.isStoredName(plan.write().table()))
+        || run.stage().writesSecondLayout()
         || (run.stage().isJoinedInPlace() && !run.stage().isFinished());
   }
 

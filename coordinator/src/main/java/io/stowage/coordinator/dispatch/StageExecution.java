@@ -1,5 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.coordinator.taskplanning.JobFootprint;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
@@ -143,6 +146,28 @@ public final class StageExecution {
 
   boolean isJoinedInPlace() {
     return isJoinedInPlace;
+  }
+
+  /** A second layout lies on only two members of a copyset, and nobody waits for it. */
+  boolean writesSecondLayout() {
+    return plan.operator() instanceof TableWrite write
+        && SecondLayout.isStoredName(write.write().table());
+  }
+
+  /** If it reads nothing but exchanges, gives the tasks of crowded workers to idle ones. */
+  void leaveCrowdedWorkers(JobFootprint footprint) {
+    if (isJoinedInPlace
+        || writesSecondLayout()
+        || !assignments.stream()
+            .flatMap(task -> task.inputs().values().stream())
+            .allMatch(AssignedInput.AllSenders.class::isInstance)) {
+      return;
+    }
+    Map<WorkerId, WorkerId> helpers =
+        footprint.helpersFor(runs.stream().map(TaskExecution::plannedWorker).distinct().toList());
+    for (TaskExecution run : runs) {
+      Optional.ofNullable(helpers.get(run.plannedWorker())).ifPresent(run::planOn);
+    }
   }
 
   boolean tryMoveMore(long bytes) {

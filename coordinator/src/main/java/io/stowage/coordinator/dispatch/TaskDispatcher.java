@@ -109,6 +109,7 @@ public final class TaskDispatcher {
     int coordinators = data.topology().liveCoordinators().size();
     var claim = requests.claim(limits.requestsOfAllJobs(coordinators));
     claims.put(claim, stages);
+    stages.forEach(stage -> stage.leaveCrowdedWorkers(footprint));
     List<StageExecution> relays =
         stages.stream().flatMap(stage -> relaysFor(stage, each, claim).stream()).toList();
     relays.forEach(data::add);

@@ -89,6 +89,14 @@ final class TaskExecution {
     assignment = assignment.with(Map.of(node, assignedInput));
   }
 
+  WorkerId plannedWorker() {
+    return assignment.preferred().getFirst();
+  }
+
+  void planOn(WorkerId worker) {
+    assignment = assignment.preferring(List.of(worker));
+  }
+
   /** Notes a run that went with its worker, and so will never report what it has fetched. */
   void lostWithWorker() {
     lostRuns++;
@@ -311,7 +319,7 @@ final class TaskExecution {
   void started(WorkerId worker) {
     running.add(worker);
     awaitedOn = null;
-    if (++launches > 1 || !worker.equals(assignment.preferred().getFirst())) {
+    if (++launches > 1 || !worker.equals(plannedWorker())) {
       stage.markRetried();
     }
   }

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.taskplanning;
 
+import java.util.HashSet;
+import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -52,6 +54,15 @@ public final class JobFootprint {
 
   private static final double COST_OF_STRANGER = 3;
   private static final double MOST_LUCK = 1.5;
+
+  /** A worker that is so many times slower than another passes on the tasks that need no files. */
+  private static final double CROWDED = 2;
+
+  /** It has so many helpers, always the same ones, so that their connections stay in use. */
+  private static final int HELPERS = 4;
+
+  /** A stage on more than one worker in so many has no idle ones to turn to. */
+  private static final int WORKERS_FOR_EACH_RELIEVED = 4;
 
   private record Spread(int tasks, int workers) {}
 
@@ -266,6 +277,39 @@ public final class JobFootprint {
         .boxed()
         .flatMap(i -> Collections.nCopies(counts[i], workers.get(i)).stream())
         .toList();
+  }
+
+  /**
+   * Finds a helper for each of a narrow stage's workers that other jobs crowd. A helper has no part in
+   * the job's slices, so its files need one more copy, and it is taken only while links are free.
+   */
+  public Map<WorkerId, WorkerId> helpersFor(Collection<WorkerId> workers) {
+    Map<WorkerId, WorkerId> helpers = new HashMap<>();
+    List<WorkerId> crowded =
+        workers.stream()
+            .filter(it -> paceOf(it).slowness() >= CROWDED && !load.networkMayDelay(it))
+            .toList();
+    List<RegisteredWorker> up = crowded.isEmpty() ? List.of() : data.topology().up();
+    if (workers.size() * WORKERS_FOR_EACH_RELIEVED > up.size()) {
+      return helpers;
+    }
+    Set<String> taken = new HashSet<>();
+    workers.forEach(worker -> taken.add(paceOf(worker).machine()));
+    for (WorkerId worker : crowded) {
+      new SplittableRandom(worker.name().hashCode())
+          .ints(HELPERS, 0, up.size())
+          .mapToObj(i -> up.get(i).id())
+          .filter(it -> takesNewWork(it) && !load.networkMayDelay(it))
+          .filter(it -> !taken.contains(paceOf(it).machine()))
+          .min(Comparator.comparingDouble(it -> paceOf(it).slowness()))
+          .filter(it -> CROWDED * paceOf(it).slowness() <= paceOf(worker).slowness())
+          .ifPresent(
+              helper -> {
+                taken.add(paceOf(helper).machine());
+                helpers.put(worker, helper);
+              });
+    }
+    return helpers;
   }
 
   boolean hasBusyLink() {

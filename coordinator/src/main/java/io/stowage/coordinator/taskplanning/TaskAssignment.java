@@ -68,7 +68,7 @@ public record TaskAssignment(
     return new TaskAssignment(cuts, partition, others, preferred);
   }
 
-  TaskAssignment preferring(List<WorkerId> workers) {
+  public TaskAssignment preferring(List<WorkerId> workers) {
     return new TaskAssignment(
         cuts,
         partition,

@@ -3,6 +3,7 @@ package io.stowage.coordinator.taskplanning;
 import static io.stowage.coordinator.taskplanning.PlanningFleet.BRIEF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.placement.Copyset;
@@ -46,6 +47,25 @@ final class JobFootprintTest {
     }
 
     assertThat(met).hasSize(Math.min(Math.min(workers, tasks), briefTimes));
+  }
+
+  @Test
+  void onlyTheCrowdedWorkersOfANarrowStageGetHelpersAndOnlyOnFreeLinks() {
+    var fleet = new PlanningFleet(40, 1);
+    List<WorkerId> stage = List.of(fleet.worker(0), fleet.worker(1), fleet.worker(2));
+    fleet.queues.put(stage.get(0), 3.0);
+    fleet.queues.put(stage.get(1), 3.0);
+    fleet.queues.put(stage.get(2), 1.0);
+
+    Map<WorkerId, WorkerId> helpers = fleet.footprint(SMALL, 1).helpersFor(stage);
+
+    assertThat(helpers).containsOnlyKeys(stage.subList(0, 2));
+    assertThat(helpers.values()).doesNotHaveDuplicates().doesNotContainAnyElementsOf(stage);
+    fleet.hasFullLinks = true;
+    assertThat(fleet.footprint(SMALL, 1).helpersFor(stage)).isEmpty();
+    fleet.hasFullLinks = false;
+    fleet.usualQueue = 2;
+    assertThat(fleet.footprint(SMALL, 1).helpersFor(stage)).isEmpty();
   }
 
   @Property(tries = 100)

@@ -1,5 +1,6 @@
 package io.stowage.bench.controlplane;
 
+import io.stowage.bench.runner.BenchmarkJobStatistics.Percentiles;
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.bench.runner.NamedFigures;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;

@@ -13,6 +13,11 @@ record ClusterJobTotals(StowageSystemUnderTest admin, long lastEarlierJob) {
     return megabytes("wire_bytes");
   }
 
+  /** As rows, in which repeats are counted too. */
+  double shuffledMegabytes() throws SQLException {
+    return megabytes("shuffled_bytes");
+  }
+
   double repeatedMegabytes() throws SQLException {
     return megabytes("retry_bytes");
   }

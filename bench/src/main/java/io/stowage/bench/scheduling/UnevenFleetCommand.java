@@ -175,6 +175,7 @@ public final class UnevenFleetCommand implements Callable<Integer> {
                 .add("small_jobs", small.size())
                 .add("small_p95_s", phase.smallP95())
                 .add("exchanged_mb", phase.exchangedMb())
+                .add("shuffled_mb", totals.shuffledMegabytes())
                 .add("repeated_mb", phase.repeatedMb()));
     return phase;
   }

@@ -98,8 +98,8 @@ final class SimulatedFleet implements DispatchClock {
     final Map<Integer, Redirection.Move> moves = new HashMap<>();
     final Map<WorkerId, Long> knownAbsentAt = new HashMap<>();
 
-    /** When each output was first found to be gone. */
-    final Map<Integer, Long> missedAt = new HashMap<>();
+    /** When each output was first missed, by its task and the start of its worker's pause. */
+    final Map<List<Long>, Long> missedAt = new HashMap<>();
 
     TaskOutput placeOf(TaskOutput output) {
       Redirection.Move move = moves.get(output.task());
@@ -247,11 +247,10 @@ final class SimulatedFleet implements DispatchClock {
     private boolean isPatient(TaskOutput sender, Batch batch) {
       Node holder = node(sender.worker());
       Fetching fetching = batch.fetching();
+      long missedAt = fetching.missedAt.computeIfAbsent(List.of((long) sender.task(), holder.pausedAt), _ -> now);
       return now - fetching.knownAbsentAt.getOrDefault(holder.id, -NEVER) < LIFE_OF_NEWS
-          || (holder.outputs.contains(sender.task())
-              ? (now - holder.pausedAt < RECEIVERS_PATIENCE
-                  || now - Math.max(holder.pausedAt, batch.sentAt()) < patience)
-              : now - fetching.missedAt.computeIfAbsent(sender.task(), _ -> now) < patience);
+          || now - missedAt < patience
+          || (holder.outputs.contains(sender.task()) && now - holder.pausedAt < RECEIVERS_PATIENCE);
     }
 
     private WorkerActivity activity() {

@@ -46,7 +46,7 @@ public final class StandInFleetCommand implements Callable<Integer> {
   private static final Duration HOT_TIME = Duration.ofSeconds(20);
 
   private static final String JOB =
-      "CREATE OR REPLACE TABLE output AS SELECT count(*) AS n, sum(a.v + b.v + %1$d) AS total FROM %2$s a JOIN %2$s b ON b.id = a.k";
+      "CREATE OR REPLACE TABLE output AS SELECT id, k, r, rank() OVER (PARTITION BY v ORDER BY r) + %1$d AS s FROM (SELECT *, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM %2$s) t";
 
   @Spec CommandSpec command;
   @Mixin TemporaryClusterOptions premises;

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.taskplanning;
 
+import java.util.Comparator;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -61,6 +62,20 @@ public final class TaskPlacement {
             .get(placement.indexOfSlice(scheme, partitionOf(scheme, interval)))
             .members()
         : List.of();
+  }
+
+  /** Likewise for a stage's task. A second layout lies on only the first two members of its home. */
+  List<WorkerId> of(PhysicalPlan stage, Scheme scheme, RoutingInterval interval) {
+    List<WorkerId> led = of(scheme, interval);
+    if (led.isEmpty()
+        || !(stage.operator() instanceof TableWrite write)
+        || !SecondLayout.isStoredName(write.write().table())) {
+      return led;
+    }
+    List<WorkerId> members = placement.homeOfSlice(scheme, partitionOf(scheme, interval)).members();
+    return led.stream()
+        .sorted(Comparator.comparing(worker -> members.indexOf(worker) >= Copyset.SAFE_COPIES))
+        .toList();
   }
 
   /** The home of a stage's only task, if it writes a table that has one. */

@@ -181,7 +181,7 @@ public final class TaskPlanner {
                 Optional.of(cuts),
                 partition,
                 assignedInputs,
-                taskPlacement.of(partitioned.scheme(), cuts.interval(partition))));
+                taskPlacement.of(stage, partitioned.scheme(), cuts.interval(partition))));
       }
     }
     return assignments;
@@ -225,7 +225,7 @@ public final class TaskPlanner {
                   Optional.of(cuts),
                   partition,
                   Map.of(leaf.number(), assignedInput),
-                  taskPlacement.of(partitioned.scheme(), cuts.interval(partition))));
+                  taskPlacement.of(stage, partitioned.scheme(), cuts.interval(partition))));
         }
       }
       return assignments;

@@ -25,6 +25,11 @@ final class Balancer<T> {
 
   private static final double LEAST_GAINED_SHARE = 0.02;
 
+  /** So much of a task counts as a clear difference. */
+  private static final double CLEAR_PART_OF_TASK = 0.25;
+
+  private static final int SEVERAL_TASKS = 4;
+
   /** A job that meets one more worker has more connections, and more that can delay it. */
   private static final long PRICE_OF_ANOTHER_WORKER = Duration.ofMillis(250).toNanos();
 
@@ -69,7 +74,7 @@ final class Balancer<T> {
             : 0;
     boolean mayPay = true;
     while (true) {
-      double limit = late.timeLeftWith(0, now) * (1 - LEAST_GAINED_SHARE) - LEAST_GAIN;
+      double limit = late.timeLeftWith(0, now) * (1 - LEAST_GAINED_SHARE) - leastGainOf(late);
       Optional<Move<T>> best = bestChain(late, Math.max(limit, tolerated), mayPay, now);
       if (best.isEmpty()) {
         return;
@@ -85,6 +90,17 @@ final class Balancer<T> {
     }
   }
 
+  /** The guess at a task's time may be far too low, so a task less is a gain if there are several. */
+  private static <T> double leastGainOf(WorkerAgenda<T> late) {
+    double gain = LEAST_GAIN;
+    for (Backlog<T> backlog : late.backlogs) {
+      if (backlog.tasks.size() > SEVERAL_TASKS * late.cores()) {
+        gain = Math.min(gain, CLEAR_PART_OF_TASK * backlog.tasks.getLast().time() / late.cores());
+      }
+    }
+    return gain;
+  }
+
   /** Searches breadth first. A chain leads only through workers that are clearly ahead. */
   private Optional<Move<T>> bestChain(
       WorkerAgenda<T> late, double limit, boolean mayPay, long now) {
@@ -94,16 +110,17 @@ final class Balancer<T> {
     Set<WorkerAgenda<T>> seen = new HashSet<>(List.of(late));
     Deque<Move<T>> frontier = new ArrayDeque<>(movesFrom(late, null, seen, limit, now));
     Move<T> best = null;
+    double leastGain = leastGainOf(late);
     while (!frontier.isEmpty()) {
       Move<T> move = frontier.remove();
       boolean isFree = isFree(move);
-      if (move.timeToEnd() < (best == null ? limit : best.timeToEnd() - LEAST_GAIN)
+      if (move.timeToEnd() < (best == null ? limit : best.timeToEnd() - leastGain)
           && (isFree || mayPay)) {
         best = move;
       }
       if (isFree
           && seen.size() < MOST_WORKERS_SEARCHED
-          && move.to().timeLeftWith(move.task().time() / 2, now) < limit) {
+          && move.to().timeLeftWith(move.task().time() * CLEAR_PART_OF_TASK, now) < limit) {
         frontier.addAll(movesFrom(move.to(), move, seen, limit, now));
       }
     }

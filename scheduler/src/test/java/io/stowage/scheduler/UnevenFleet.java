@@ -112,6 +112,7 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
   final List<Node> nodes;
   final SplittableRandom random;
   boolean sharesWork;
+  double guessedShare = 2.0 / 3;
 
   /** The typical time of all tasks, and of the second runs that were started. */
   long neededTime;
@@ -328,7 +329,7 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
   /** The scheduler guesses too low, and is not told how tasks differ. */
   @Override
   public long workOf(Split split) {
-    return taskTime * 2 / 3;
+    return (long) (guessedShare * (double) taskTime);
   }
 
   @Override

@@ -51,6 +51,20 @@ final class UnevenFleetTest {
     }
   }
 
+  @Test
+  void tasksAreEvenedOutAtOnceThoughTheirTimesAreGuessedFarTooLow() {
+    UnevenFleet fleet = noisyFleet(1000, 1);
+    fleet.guessedShare = 0.2;
+    for (int i = 0; i < 1000; i += 33) {
+      slowDown(fleet.nodes.get(i), true);
+    }
+
+    fleet.runJob(1, TASKS_PER_WORKER, SECOND / 4);
+
+    assertThat(fleet.recalledTasks).isZero();
+    assertThat(fleet.nodes).allMatch(node -> node.startedTasks <= TASKS_PER_WORKER + 1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {SECOND / 100, SECOND / 4, 3 * SECOND})
   void equalWorkersRepeatNothingHoweverTheirHeartbeatsDiffer(long taskTime) {

@@ -40,6 +40,9 @@ public final class StandInFleetCommand implements Callable<Integer> {
   /** The other tables have so many times fewer and more rows, and are cut accordingly. */
   private static final int SMALLER = 40;
 
+  /** With less, the timed job would need relays, whose rows a stand-in cannot count. */
+  private static final long MEMORY = 2L << 30;
+
   private static final int LARGER = 16;
   private static final int HOT_ROWS = 2_000_000;
   private static final int HOT_CLIENTS = 16;
@@ -82,7 +85,7 @@ public final class StandInFleetCommand implements Callable<Integer> {
       cluster.start(
           List.of("--workers=0", "--catalogs=1", "--coordinators=2", "--coordinator-memory=4g", "--layout-budget=0"));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
-      try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
+      try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"), MEMORY);
           var system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
         workers.start(Collections.nCopies(standIns.workers, StubPace.AT_ONCE), scratch.folder());
         figures = measure(cluster, workers, system);

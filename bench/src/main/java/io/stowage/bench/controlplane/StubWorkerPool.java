@@ -26,10 +26,10 @@ import java.util.concurrent.TimeUnit;
  */
 final class StubWorkerPool implements AutoCloseable {
   private static final int WORKERS_PER_MACHINE = 4;
-  private static final long MEMORY = 1L << 30;
   private static final long JOINING_MINUTES = 5;
 
   private final ClusterSecrets secrets;
+  private final long memory;
   private final RpcTransport transport;
   private final List<NodeAddress> coordinators;
   private final Map<WorkerId, StubWorker> workers = new ConcurrentHashMap<>();
@@ -39,6 +39,11 @@ final class StubWorkerPool implements AutoCloseable {
   private final List<WorkerMembershipService> presences = new ArrayList<>();
 
   StubWorkerPool(ClusterSecrets secrets, List<NodeAddress> coordinators) {
+    this(secrets, coordinators, 1L << 30);
+  }
+
+  StubWorkerPool(ClusterSecrets secrets, List<NodeAddress> coordinators, long memory) {
+    this.memory = memory;
     this.secrets = secrets;
     this.transport = new RpcTransport(secrets);
     this.coordinators = coordinators;
@@ -104,7 +109,7 @@ final class StubWorkerPool implements AutoCloseable {
             "machine-" + index / WORKERS_PER_MACHINE,
             "",
             pace.cores(),
-            MEMORY,
+            memory,
             folder.resolve(id.name()),
             secrets);
     WorkerMembershipService membershipService =

@@ -166,11 +166,12 @@ final class SchedulerDriver {
     Stage stage = messages.stage(batch.first(), worker);
     Function<Task, Optional<InheritedTasks.Entry>> former = data.inherited().of(stage);
     explain(batch);
+    Function<TaskExecution, Task> builder = messages.tasksFor(worker);
     List<Task> tasks = new ArrayList<>();
     SequencedMap<Integer, TaskExecution> byId = new LinkedHashMap<>();
     for (TaskExecution run : batch.tasks()) {
       if (canStart(run, batch)) {
-        Task task = messages.task(run, worker);
+        Task task = builder.apply(run);
         if (adopts(run, () -> former.apply(task))) {
           scheduler.withdraw(batch, run.node());
         } else {

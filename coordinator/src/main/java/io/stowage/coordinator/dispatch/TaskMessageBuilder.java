@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import java.util.function.Function;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.model.external.ExternalOutput;
@@ -115,13 +116,26 @@ final class TaskMessageBuilder {
         new TableScan(data.asStored(scan), wanted), List.of(), node.delivered(), node.estimate());
   }
 
-  Task task(TaskExecution run, WorkerId worker) {
-    Map<Integer, TaskInput> sources = new HashMap<>();
-    run.assignment()
-        .inputs()
-        .forEach(
-            (node, assignedInput) ->
-                sources.put(node, assignedInput.source(data.outputsFor(worker))));
+  /** Builds the tasks of one message. Its receivers often share their long lists of relays. */
+  Function<TaskExecution, Task> tasksFor(WorkerId worker) {
+    Map<AssignedInput, TaskInput> shared = new HashMap<>();
+    Function<AssignedInput, TaskInput> source = input -> input.source(data.outputsFor(worker));
+    return run -> {
+      Map<Integer, TaskInput> sources = new HashMap<>();
+      run.assignment()
+          .inputs()
+          .forEach(
+              (node, input) ->
+                  sources.put(
+                      node,
+                      input instanceof AssignedInput.SomeSenders
+                          ? shared.computeIfAbsent(input, source)
+                          : source.apply(input)));
+      return task(run, worker, sources);
+    };
+  }
+
+  private Task task(TaskExecution run, WorkerId worker, Map<Integer, TaskInput> sources) {
     Optional<ExternalOutput> external =
         data.externalSink()
             .filter(_ -> run.stage().plan().operator() instanceof TableWrite)

@@ -4,6 +4,9 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.ArrayList;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.plan.ExchangeKind;
@@ -134,6 +137,7 @@ public final class StageMessageCodec {
   public static StageProto.Tasks encode(List<Task> tasks, WorkerDirectory directory) {
     MessageInternTable<WorkerId> workers = new MessageInternTable<>();
     var message = StageProto.Tasks.newBuilder();
+    Map<Integer, TaskInput> previous = Map.of();
     for (Task task : tasks) {
       var sent =
           message
@@ -142,8 +146,15 @@ public final class StageMessageCodec {
               .setWorker(workers.of(task.worker()))
               .setPartition(task.partition())
               .setRepeat(task.isRepeat())
-              .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
               .addAllDestinations(each(task.destinations(), to -> encode(to, workers)));
+      for (var source : new TreeMap<>(task.sources()).entrySet()) {
+        if (source.getValue().equals(previous.get(source.getKey()))) {
+          sent.addSameSources(source.getKey());
+        } else {
+          sent.putSources(source.getKey(), encode(source.getValue(), workers));
+        }
+      }
+      previous = task.sources();
       task.externalOutput().map(ExternalMessageCodec::encode).ifPresent(sent::setExternalOutput);
     }
     return message.addAllPeers(each(workers.values(), worker -> encode(worker, directory))).build();
@@ -151,18 +162,25 @@ public final class StageMessageCodec {
 
   public static List<Task> decode(StageProto.Tasks message) {
     List<WorkerId> workers = each(message.getPeersList(), StageMessageCodec::decode);
-    return each(
-        message.getTasksList(),
-        task ->
-            new Task(
-                task.getId(),
-                workers.get(task.getWorker()),
-                task.getPartition(),
-                eachValue(task.getSourcesMap(), source -> decode(source, workers)),
-                each(task.getDestinationsList(), to -> decode(to, workers)),
-                given(task.hasExternalOutput(), task.getExternalOutput())
-                    .map(ExternalMessageCodec::decode),
-                task.getRepeat()));
+    List<Task> tasks = new ArrayList<>();
+    for (StageProto.Task task : message.getTasksList()) {
+      Map<Integer, TaskInput> sources =
+          new HashMap<>(eachValue(task.getSourcesMap(), source -> decode(source, workers)));
+      for (int node : task.getSameSourcesList()) {
+        sources.put(node, Objects.requireNonNull(tasks.getLast().sources().get(node)));
+      }
+      tasks.add(
+          new Task(
+              task.getId(),
+              workers.get(task.getWorker()),
+              task.getPartition(),
+              sources,
+              each(task.getDestinationsList(), to -> decode(to, workers)),
+              given(task.hasExternalOutput(), task.getExternalOutput())
+                  .map(ExternalMessageCodec::decode),
+              task.getRepeat()));
+    }
+    return List.copyOf(tasks);
   }
 
   public static StageProto.WorkerAddress encode(WorkerId worker, WorkerDirectory directory) {

@@ -167,10 +167,9 @@ final class Balancer<T> {
     List<Decision<T>> recalls = new ArrayList<>();
     for (Batch<T> batch : late.batches.reversed()) {
       if (limit > 0
-          && !(batch == late.batches.getFirst() && batch.size() <= late.cores())
+          && batch.size() > late.startedTasksOf(batch)
           && now >= batch.notRecalledBefore
           && now - batch.startedAt >= LEAST_GAIN_OF_RECALL
-          && batch.size() > 0
           && batch.awaited.isEmpty()
           && !facts.isLimitedByLink(batch.first(), late.worker)) {
         offersOf(batch, limit, now)
@@ -190,8 +189,7 @@ final class Balancer<T> {
 
   private Map<WorkerAgenda<T>, List<T>> offersOf(Batch<T> batch, double limit, long now) {
     WorkerAgenda<T> owner = batch.agenda;
-    int started = owner.batches.getFirst() == batch ? owner.cores() : 0;
-    int unstarted = Math.max(0, batch.size() - started);
+    int unstarted = batch.size() - owner.startedTasksOf(batch);
     Map<WorkerAgenda<T>, List<T>> offers = new LinkedHashMap<>();
     batch.nodes.reversed().stream()
         .limit(Math.min(unstarted, MOST_TASKS_SEARCHED * owner.cores()))

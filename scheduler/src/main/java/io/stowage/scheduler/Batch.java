@@ -26,6 +26,9 @@ public final class Batch<T> {
   /** How much of the time that a healthy worker computes is held against a batch. */
   private static final double DOUBT_WHILE_COMPUTING = 0.25;
 
+  /** Fewer tasks of other jobs for each core may be the noise of heartbeats. */
+  private static final double FEWEST_OTHER_JOBS = 0.75;
+
   final WorkerAgenda<T> agenda;
   final StageNode<T> stage;
   final int part;
@@ -43,10 +46,12 @@ public final class Batch<T> {
   long notRecalledBefore;
   boolean isRunning = true;
   private final Reason reason;
-  private Observation latest = new Observation(Activity.UNEXPLAINED, false, 0);
+  private Observation latest = new Observation(Activity.UNEXPLAINED, false, 0, 0);
   private long observedAt;
   private double doubtfulTime;
   private long stalledTime;
+  private double otherJobs;
+  private double crowdedTime;
 
   Batch(WorkerAgenda<T> agenda, List<TaskNode<T>> tasks, Reason reason, long now) {
     this.agenda = agenda;
@@ -106,6 +111,9 @@ public final class Batch<T> {
     long elapsed = now - observedAt;
     doubtfulTime += (double) elapsed * Math.min(doubtOf(latest), doubtOf(seen));
     stalledTime = seen.isStalled() ? stalledTime + elapsed : 0;
+    double others = seen.turns() - agenda.turns();
+    otherJobs = others >= FEWEST_OTHER_JOBS && doubtOf(seen) > 0 ? others : 0;
+    crowdedTime += (double) elapsed * otherJobs / (1 + otherJobs);
     latest = seen;
     observedAt = now;
   }
@@ -125,6 +133,16 @@ public final class Batch<T> {
   /** The part of its time so far that a second run would probably not need. */
   double doubtfulTime() {
     return doubtfulTime - (double) latest.diskWait();
+  }
+
+  /** Whether it shares its worker with other jobs, so that none of its tasks need have started. */
+  boolean isCrowded() {
+    return otherJobs > 0;
+  }
+
+  /** About how long other jobs have had their turns in its place, if that still goes on. */
+  double crowdedTime() {
+    return isCrowded() ? crowdedTime : 0;
   }
 
   boolean isWaiting() {

@@ -36,8 +36,13 @@ public interface Facts<T> {
     UNEXPLAINED
   }
 
-  /** {@code diskWait} is the sum since the batch began. */
-  record Observation(Activity activity, boolean isStalled, long diskWait) {}
+  /**
+   * How a batch is doing.
+   *
+   * @param diskWait the sum since the batch began
+   * @param turns how many messages, of any job, now take turns at each of its worker's cores
+   */
+  record Observation(Activity activity, boolean isStalled, long diskWait, double turns) {}
 
   List<Input<T>> inputsOf(T task);
 

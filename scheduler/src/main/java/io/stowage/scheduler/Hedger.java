@@ -71,7 +71,15 @@ final class Hedger<T> {
         batch.isWaiting()
             && (!agenda.condition.isLagging()
                 || facts.isLimitedByLink(batch.first(), agenda.worker));
-    return isExcused ? 0 : Math.min(planned - (double) agenda.served(now), planned - typical);
+    if (isExcused) {
+      return 0;
+    }
+    double left = planned - (double) agenda.served(now);
+    // A lagging worker whose time is up is probably slower than it was thought to be.
+    double bySpeed =
+        Math.min(agenda.condition.isLagging() ? Math.max(left, planned / 2) : left, planned - typical);
+    // Other jobs are expected to take as much again as they have delayed it.
+    return Math.max(bySpeed, Math.min(batch.crowdedTime(), (double) agenda.served(now) - batch.time()));
   }
 
   /**

@@ -78,6 +78,16 @@ final class WorkerAgenda<T> {
         && (batches.isEmpty() || !batches.getFirst().isStalled());
   }
 
+  /** The attempt's own part of {@link Facts.Observation#turns}. */
+  double turns() {
+    return batches.stream().mapToDouble(it -> Math.min(1, (double) it.size() / cores())).sum();
+  }
+
+  /** How many of a batch's tasks have surely started. */
+  int startedTasksOf(Batch<T> batch) {
+    return batches.getFirst() == batch && !batch.isCrowded() ? cores() : 0;
+  }
+
   boolean isIdle() {
     return batches.isEmpty() && !hasUnsentTasks();
   }

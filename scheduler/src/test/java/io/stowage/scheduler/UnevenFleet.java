@@ -66,6 +66,10 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     /** How long a reader waits for an output that lies here. */
     long sendingTime;
 
+    /** Other jobs' tasks that take turns at its core, and until when they keep all others from it. */
+    int otherJobs;
+
+    long takenUntil;
     int startedTasks;
     private final Deque<Message> messages = new ArrayDeque<>();
     private @Nullable Message current;
@@ -77,7 +81,7 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     private void work() {
       Message message =
           messages.stream().filter(it -> it.fetchedAt <= now).findFirst().orElse(null);
-      if (current != null || message == null) {
+      if (current != null || message == null || now < takenUntil) {
         return;
       }
       if (message.unstarted.isEmpty()) {
@@ -90,7 +94,7 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
       startedTasks++;
       current = message;
       after(
-          (long) ((double) split.time / speed),
+          (long) ((double) split.time * (1 + otherJobs) / speed),
           () -> {
             if (current == message) {
               current = null;
@@ -379,8 +383,8 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
   @Override
   public Observation observe(Batch<Split> batch) {
     questions++;
-    Activity computing =
-        node(batch.worker()).reported.speed() >= 0.7 ? Activity.COMPUTING : Activity.UNEXPLAINED;
-    return new Observation(isFetching(batch) ? Activity.WAITING : computing, false, 0);
+    Node node = node(batch.worker());
+    Activity computing = node.reported.speed() >= 0.7 ? Activity.COMPUTING : Activity.UNEXPLAINED;
+    return new Observation(isFetching(batch) ? Activity.WAITING : computing, false, 0, node.messages.size() + node.otherJobs);
   }
 }

@@ -116,6 +116,37 @@ final class UnevenFleetTest {
   }
 
   @Test
+  void anOnlyTaskThatWaitsBehindOtherJobsIsRecalled() {
+    UnevenFleet fleet = new UnevenFleet(20, 1);
+    fleet.nodes.getFirst().otherJobs = 2;
+    fleet.nodes.getFirst().takenUntil = 3600 * SECOND;
+
+    assertThat(fleet.runJob(1, 1, SECOND)).isLessThan(4 * SECOND);
+    assertThat(fleet.recalledTasks).isOne();
+  }
+
+  @Test
+  void aTaskThatOtherJobsCrowdOutIsHedged() {
+    UnevenFleet fleet = new UnevenFleet(20, 1);
+    fleet.nodes.getFirst().otherJobs = 9;
+
+    assertThat(fleet.runJob(1, 1, 10 * SECOND)).isLessThan(45 * SECOND);
+  }
+
+  @Test
+  void equallyCrowdedWorkersRepeatNothing() {
+    UnevenFleet fleet = new UnevenFleet(100, 1);
+    for (UnevenFleet.Node node : fleet.nodes) {
+      node.otherJobs = 3;
+      node.reported = new Condition(1, 1, 4, false);
+    }
+
+    fleet.runJob(3, 2, SECOND);
+
+    assertThat(fleet.hedgedTime + fleet.recalledTasks).isZero();
+  }
+
+  @Test
   void aTaskThatIsMerelyLargeIsNotHedged() {
     UnevenFleet fleet = noisyFleet(20, 1);
     List<UnevenFleet.Split> splits = fleet.newStage(1, SECOND);

@@ -189,7 +189,7 @@ final class DispatchFacts implements Facts<TaskExecution> {
             ? Activity.WAITING
             : activityOf(batch, hasWork, isStalled),
         isStalled && !isHeldUp,
-        TimeUnit.MILLISECONDS.toNanos(diskWaitMillis));
+        TimeUnit.MILLISECONDS.toNanos(diskWaitMillis), load.queueNow(worker));
   }
 
   /** A batch that is known to have work is not excused by the transfers of other jobs. */

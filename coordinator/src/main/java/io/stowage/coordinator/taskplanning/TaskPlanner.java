@@ -191,7 +191,7 @@ public final class TaskPlanner {
     Distribution distribution = leaf.node().distribution();
     if (leaf.node().operator() instanceof GenerateSeries series
         && distribution instanceof Distribution.Scattered) {
-      int count =
+      int parts =
           Math.clamp(
               Math.ceilDiv(series.count(), SERIES_ROWS_PER_TASK),
               1,
@@ -201,6 +201,8 @@ public final class TaskPlanner {
                       series.count() / splits.splitRows(),
                       1,
                       locations.topology().placement().slices())));
+      int count =
+          parts * (stage.operator().writesFiles() ? 1 : splits.splitsOf(series.count() / parts, parts));
       return IntStream.range(0, count)
           .mapToObj(
               i ->

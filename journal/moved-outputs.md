@@ -28,6 +28,18 @@ A task that has not started drops what it had of that one partition. A running o
 Splits keep most partitions within that window. A task that is inside a larger one waits for its sender, and fails if that is gone.
 To go on there, each block would need a hash of its rows, which every healthy job would pay for.
 
+## What it gains
+`bench uneven-fleet` first had ten workers and jobs of 1.5 s, and did not show the storm. It did with eight workers of 400 MB, whose receivers fetch while they run, and a pause of 4 s every 5 s.
+Each build ran once, on a machine with three times as many threads to run as cores. All answers were right.
+
+| With pauses | Before | After |
+|---|---|---|
+| Wide jobs' mean time, over the healthy one | 2.37 | 1.68 |
+| Repeated MB for each wide job | 685 | 290 |
+
+Repeats are counted as rows, and a job's 520 MB of exchanges as they crossed the wire, so the two do not compare. Hedges of the paused worker's own tasks still count.
+One slow worker cost 1.17 times before and 1.30 after, while the healthy phases differed by a fifth. The gain on many machines has not been measured.
+
 ## What failed
 - **A reader that waited while it ran kept its job's only place on its worker,** so a repeat that was sent there would never have started. We saw that in the code, and a test now covers it. Repeats have a queue of their own.
 - **Readers that were sent at once gave up and were sent again,** twenty times a second in the simulation, until they had no launches left. One that has given up now waits in the coordinator.

@@ -90,7 +90,9 @@ final class Balancer<T> {
     }
   }
 
-  /** The guess at a task's time may be far too low, so a task less is a gain if there are several. */
+  /**
+   * The guess at a task's time may be far too low, so a task less is a gain if there are several.
+   */
   private static <T> double leastGainOf(WorkerAgenda<T> late) {
     double gain = LEAST_GAIN;
     for (Backlog<T> backlog : late.backlogs) {

@@ -77,9 +77,11 @@ final class Hedger<T> {
     double left = planned - (double) agenda.served(now);
     // A lagging worker whose time is up is probably slower than it was thought to be.
     double bySpeed =
-        Math.min(agenda.condition.isLagging() ? Math.max(left, planned / 2) : left, planned - typical);
+        Math.min(
+            agenda.condition.isLagging() ? Math.max(left, planned / 2) : left, planned - typical);
     // Other jobs are expected to take as much again as they have delayed it.
-    return Math.max(bySpeed, Math.min(batch.crowdedTime(), (double) agenda.served(now) - batch.time()));
+    return Math.max(
+        bySpeed, Math.min(batch.crowdedTime(), (double) agenda.served(now) - batch.time()));
   }
 
   /**

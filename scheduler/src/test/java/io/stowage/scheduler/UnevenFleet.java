@@ -66,7 +66,9 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     /** How long a reader waits for an output that lies here. */
     long sendingTime;
 
-    /** Other jobs' tasks that take turns at its core, and until when they keep all others from it. */
+    /**
+     * Other jobs' tasks that take turns at its core, and until when they keep all others from it.
+     */
     int otherJobs;
 
     long takenUntil;
@@ -385,6 +387,10 @@ final class UnevenFleet implements Facts<UnevenFleet.Split> {
     questions++;
     Node node = node(batch.worker());
     Activity computing = node.reported.speed() >= 0.7 ? Activity.COMPUTING : Activity.UNEXPLAINED;
-    return new Observation(isFetching(batch) ? Activity.WAITING : computing, false, 0, node.messages.size() + node.otherJobs);
+    return new Observation(
+        isFetching(batch) ? Activity.WAITING : computing,
+        false,
+        0,
+        node.messages.size() + node.otherJobs);
   }
 }

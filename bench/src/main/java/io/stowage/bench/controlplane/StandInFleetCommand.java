@@ -1,14 +1,14 @@
 package io.stowage.bench.controlplane;
 
-import io.stowage.bench.runner.BenchmarkJobStatistics.Percentiles;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.runner.BenchmarkJobStatistics.Percentiles;
 import io.stowage.bench.runner.NamedFigures;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.TemporaryClusterOptions;
 import io.stowage.protocol.rpc.ClusterSecrets;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -26,7 +26,8 @@ import picocli.CommandLine.Spec;
 
 /**
  * {@code ./stowage bench stand-in-fleet}: what a few slow workers cost a job that spans a large
- * cluster, and what a task costs the coordinator, and how long small jobs queue on one narrow table.
+ * cluster, and what a task costs the coordinator, and how long small jobs queue on one narrow
+ * table.
  */
 @Command(
     name = "stand-in-fleet",
@@ -61,7 +62,11 @@ public final class StandInFleetCommand implements Callable<Integer> {
   @Option(names = "--jobs", paramLabel = "N", description = "Jobs of each measurement.")
   int jobs = 3;
 
-  @Option(names = "--parts", split = ",", paramLabel = "PART", description = "Of ${COMPLETION-CANDIDATES}.")
+  @Option(
+      names = "--parts",
+      split = ",",
+      paramLabel = "PART",
+      description = "Of ${COMPLETION-CANDIDATES}.")
   List<Part> parts = List.of(Part.values());
 
   @Option(names = "--json", paramLabel = "FILE", description = "Writes the figures there too.")
@@ -83,7 +88,12 @@ public final class StandInFleetCommand implements Callable<Integer> {
     try (TemporaryFolder scratch = premises.scratch();
         LocalClusterController cluster = premises.cluster(scratch)) {
       cluster.start(
-          List.of("--workers=0", "--catalogs=1", "--coordinators=2", "--coordinator-memory=4g", "--layout-budget=0"));
+          List.of(
+              "--workers=0",
+              "--catalogs=1",
+              "--coordinators=2",
+              "--coordinator-memory=4g",
+              "--layout-budget=0"));
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
       try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"), MEMORY);
           var system = new StowageSystemUnderTest(cluster.urls(), "aware")) {

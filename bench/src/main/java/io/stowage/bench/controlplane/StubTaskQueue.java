@@ -58,11 +58,11 @@ final class StubTaskQueue {
   synchronized WorkerLoad load() {
     forgetEndedBy(nanoClock.getAsLong());
     return new WorkerLoad(
-        NetworkLinkLoad.IDLE,
-        (double) taskEnds.size() / pace.cores(),
-        !taskEnds.isEmpty(),
-        false,
-        List.of())
+            NetworkLinkLoad.IDLE,
+            (double) taskEnds.size() / pace.cores(),
+            !taskEnds.isEmpty(),
+            false,
+            List.of())
         .with(new WorkerPace(0, 0, REFERENCE_ROWS * pace.nanosPerRow() / 1e9, 0, 0));
   }
 

@@ -287,7 +287,11 @@ public final class AttemptDataTracker implements DataLocations {
   IntFunction<List<TaskOutput>> outputsFor(WorkerId reader) {
     return stageId ->
         Lists.transform(
-            stage(stageId).runs(), run -> run.copies().isEmpty() ? run.output() : run.outputFor(reader, this).orElseGet(run::output));
+            stage(stageId).runs(),
+            run ->
+                run.copies().isEmpty()
+                    ? run.output()
+                    : run.outputFor(reader, this).orElseGet(run::output));
   }
 
   /** The tasks whose outputs an input reads. */

@@ -6,9 +6,7 @@ import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
-import io.stowage.model.plan.TableWrite;
 import io.stowage.model.table.DataFile;
-import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.WorkerActivity;
@@ -189,7 +187,8 @@ final class DispatchFacts implements Facts<TaskExecution> {
             ? Activity.WAITING
             : activityOf(batch, hasWork, isStalled),
         isStalled && !isHeldUp,
-        TimeUnit.MILLISECONDS.toNanos(diskWaitMillis), load.queueNow(worker));
+        TimeUnit.MILLISECONDS.toNanos(diskWaitMillis),
+        load.queueNow(worker));
   }
 
   /** A batch that is known to have work is not excused by the transfers of other jobs. */

@@ -189,7 +189,8 @@ final class SchedulerDriver {
     byId.values().forEach(run -> run.started(worker));
     running.put(batch, call);
     usedWorkers.add(worker);
-    Runnable dequeue = execution.clusterLoad().noteMessage(worker, (double) tasks.size() / data.coresOf(worker));
+    Runnable dequeue =
+        execution.clusterLoad().noteMessage(worker, (double) tasks.size() / data.coresOf(worker));
     var _ =
         call.outcomes()
             .whenComplete(

@@ -1,10 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
-import io.stowage.model.table.SecondLayout;
-import io.stowage.model.plan.TableWrite;
-import io.stowage.coordinator.taskplanning.JobFootprint;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
+import io.stowage.coordinator.taskplanning.JobFootprint;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkEstimate;
 import io.stowage.model.expr.Column;
@@ -13,6 +11,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
 import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.PlannedExchange;
@@ -20,6 +19,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataSize;
 import io.stowage.scheduler.StageNode;

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.dispatch;
 
-import java.util.function.Function;
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
 import io.stowage.model.external.ExternalOutput;
@@ -26,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -5,10 +5,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Says how much work a new job would find on each worker. Heartbeats are too old for that: many small
- * jobs start between two of them, and would all choose alike. So this coordinator counts its own
- * messages as they come and go, and takes only the other coordinators' from heartbeats. Safe for many
- * threads.
+ * Says how much work a new job would find on each worker. Heartbeats are too old for that: many
+ * small jobs start between two of them, and would all choose alike. So this coordinator counts its
+ * own messages as they come and go, and takes only the other coordinators' from heartbeats. Safe
+ * for many threads.
  */
 final class WorkerQueues {
   /** The weight of the latest heartbeat. */

@@ -1,7 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import java.util.HashSet;
-import java.util.Collection;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.node.RegisteredWorker;
@@ -20,9 +18,11 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.ClusterLoad;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -280,8 +280,9 @@ public final class JobFootprint {
   }
 
   /**
-   * Finds a helper for each of a narrow stage's workers that other jobs crowd. A helper has no part in
-   * the job's slices, so its files need one more copy, and it is taken only while links are free.
+   * Finds a helper for each of a narrow stage's workers that other jobs crowd. A helper has no part
+   * in the job's slices, so its files need one more copy, and it is taken only while links are
+   * free.
    */
   public Map<WorkerId, WorkerId> helpersFor(Collection<WorkerId> workers) {
     Map<WorkerId, WorkerId> helpers = new HashMap<>();

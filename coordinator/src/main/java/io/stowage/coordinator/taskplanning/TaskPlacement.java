@@ -1,6 +1,5 @@
 package io.stowage.coordinator.taskplanning;
 
-import java.util.Comparator;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterPlacement;
@@ -18,6 +17,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -64,7 +64,9 @@ public final class TaskPlacement {
         : List.of();
   }
 
-  /** Likewise for a stage's task. A second layout lies on only the first two members of its home. */
+  /**
+   * Likewise for a stage's task. A second layout lies on only the first two members of its home.
+   */
   List<WorkerId> of(PhysicalPlan stage, Scheme scheme, RoutingInterval interval) {
     List<WorkerId> led = of(scheme, interval);
     if (led.isEmpty()

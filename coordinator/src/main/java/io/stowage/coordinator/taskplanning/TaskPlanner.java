@@ -202,7 +202,10 @@ public final class TaskPlanner {
                       1,
                       locations.topology().placement().slices())));
       int count =
-          parts * (stage.operator().writesFiles() ? 1 : splits.splitsOf(series.count() / parts, parts));
+          parts
+              * (stage.operator().writesFiles()
+                  ? 1
+                  : splits.splitsOf(series.count() / parts, parts));
       return IntStream.range(0, count)
           .mapToObj(
               i ->

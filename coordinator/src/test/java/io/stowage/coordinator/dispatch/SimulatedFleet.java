@@ -247,7 +247,9 @@ final class SimulatedFleet implements DispatchClock {
     private boolean isPatient(TaskOutput sender, Batch batch) {
       Node holder = node(sender.worker());
       Fetching fetching = batch.fetching();
-      long missedAt = fetching.missedAt.computeIfAbsent(List.of((long) sender.task(), holder.pausedAt), _ -> now);
+      long missedAt =
+          fetching.missedAt.computeIfAbsent(
+              List.of((long) sender.task(), holder.pausedAt), _ -> now);
       return now - fetching.knownAbsentAt.getOrDefault(holder.id, -NEVER) < LIFE_OF_NEWS
           || now - missedAt < patience
           || (holder.outputs.contains(sender.task()) && now - holder.pausedAt < RECEIVERS_PATIENCE);

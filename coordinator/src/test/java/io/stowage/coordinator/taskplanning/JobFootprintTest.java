@@ -3,7 +3,6 @@ package io.stowage.coordinator.taskplanning;
 import static io.stowage.coordinator.taskplanning.PlanningFleet.BRIEF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import io.stowage.catalog.placement.Copyset;
@@ -11,6 +10,7 @@ import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.table.WorkerId;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.function.Function;

@@ -4,9 +4,6 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
-import java.util.TreeMap;
-import java.util.Objects;
-import java.util.ArrayList;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.limit.TempQuota;
 import io.stowage.model.plan.ExchangeKind;
@@ -24,12 +21,15 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerDirectory;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 

@@ -68,7 +68,11 @@ class StageMessageCodecTest {
   @Test
   void tasksSurviveButForTheHoldersOfTheirFiles() {
     // Every other one has the inputs of the one before.
-    List<Task> tasks = Stream.generate(() -> generator.of(Task.class)).limit(200).flatMap(task -> Stream.of(task, task)).toList();
+    List<Task> tasks =
+        Stream.generate(() -> generator.of(Task.class))
+            .limit(200)
+            .flatMap(task -> Stream.of(task, task))
+            .toList();
 
     assertThat(StageMessageCodec.decode(StageMessageCodec.encode(tasks, WorkerDirectory.EMPTY)))
         .isEqualTo(tasks.stream().map(StageMessageCodecTest::withoutHolders).toList());

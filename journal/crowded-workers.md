@@ -34,6 +34,7 @@ A lagging worker's task was not hedged once its expected time was nearly over, s
 ## A thousand stand-ins
 Thirty of them had a quarter of the speed, and each had eight tasks of half a second in a scan. Equal workers took 4.1 to 4.3 s for it, and the others can at best take 4.5.
 They took 5.1 and 5.3 s, since some had ten tasks. The planner's guess at a task's time was far too low, so one task less seemed too small a gain for a chain of moves. With gains measured in tasks it took **4.7 s**.
+No whole run on 1,000 was valid, as the machine was too busy. On 300 with nine slow ones, jobs of three stages took 15.0 s. Equal workers took 14.5 s, and 13.2 in their quieter run, so that is **1.04 to 1.14 times**.
 
 A coordinator took 0.68 ms for each task in a job of 5,000 tasks, and 0.59 ms among 50,000. A stage has at most 16,384, so that job could not have 100,000.
 With relays, two fifths of its samples went into listing the same relays for each task of a message. A message now lists them once, which has not been timed.

@@ -30,15 +30,18 @@ To go on there, each block would need a hash of its rows, which every healthy jo
 
 ## What it gains
 `bench uneven-fleet` first had ten workers and jobs of 1.5 s, and did not show the storm. It did with eight workers of 400 MB, whose receivers fetch while they run, and a pause of 4 s every 5 s.
-Each build ran once, on a machine with three times as many threads to run as cores. All answers were right.
+The machine had three or four times as many threads to run as cores, and a phase had two to four wide jobs. All answers were right.
 
-| With pauses | Before | After |
-|---|---|---|
-| Wide jobs' mean time, over the healthy one | 2.37 | 1.68 |
-| Repeated MB for each wide job | 685 | 290 |
+| With pauses | Before | After | With [the changes for crowded workers](crowded-workers.md) too |
+|---|---|---|---|
+| Repeated MB for each wide job, which shuffles 2,090 | 685, or 33% | 290, or 14% | 188, or 9% |
+| Wide jobs' mean time, over the healthy one | 2.37 | 1.68 | 2.16 |
+| The same with one slow worker, and no pauses | 1.17 | 1.30 | 1.13 |
 
-Repeats are counted as rows, and a job's 520 MB of exchanges as they crossed the wire, so the two do not compare. Hedges of the paused worker's own tasks still count.
-One slow worker cost 1.17 times before and 1.30 after, while the healthy phases differed by a fifth. The gain on many machines has not been measured.
+**Repeats fell, but these single runs show no sure gain in time.** Hedges of the paused worker's own tasks still count as repeats. The gain on many machines has not been measured.
+`retry_bytes` counts rows as `shuffled_bytes` does, which here is four times the bytes on the wire. So the fleet's 62 GB belong beside its 304 GB of shuffles, and not beside 167.
+
+One run of `bench late-fault` left 0.40 of the job after a worker's death. On 600 stand-ins, whose receivers still fail with their sender, a death at 85% added 0.28 of the job's time.
 
 ## What failed
 - **A reader that waited while it ran kept its job's only place on its worker,** so a repeat that was sent there would never have started. We saw that in the code, and a test now covers it. Repeats have a queue of their own.

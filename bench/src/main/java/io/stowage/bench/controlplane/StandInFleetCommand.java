@@ -49,9 +49,6 @@ public final class StandInFleetCommand implements Callable<Integer> {
   private static final int HOT_CLIENTS = 16;
   private static final Duration HOT_TIME = Duration.ofSeconds(20);
 
-  private static final String JOB =
-      "CREATE OR REPLACE TABLE output AS SELECT id, k, r, rank() OVER (PARTITION BY v ORDER BY r) + %1$d AS s FROM (SELECT *, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM %2$s) t";
-
   @Spec CommandSpec command;
   @Mixin TemporaryClusterOptions premises;
   @Mixin StandInOptions standIns;
@@ -192,7 +189,9 @@ public final class StandInFleetCommand implements Callable<Integer> {
     long tasksBefore = workers.receivedTasks();
     long start = System.nanoTime();
     for (int i = 0; i < jobs; i++) {
-      system.submit(JOB.formatted(++constant, table));
+      system.submit(
+          "CREATE OR REPLACE TABLE output AS SELECT id, k, r, rank() OVER (PARTITION BY v ORDER BY r) + %1$d AS s FROM (SELECT *, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM %2$s) t"
+              .formatted(++constant, table));
     }
     double seconds = (double) (System.nanoTime() - start) / 1e9;
     double tasks = (double) (workers.receivedTasks() - tasksBefore);

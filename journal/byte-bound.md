@@ -54,3 +54,7 @@ The files that a second layout does not cover were described with empty statisti
 It held 22 bytes to be at most one, and let the plan pass the point at which it could give way. Such files now have estimated statistics, and are bounded by the bytes of their whole table.
 
 Reading for the wrong cause found a second hole. Stages run on while the guard counts rows, and could be granted spare bytes that its sum had already used. It now has none to spare while it counts.
+
+## A move that was not free
+A task may move to a worker that already has a message of its stage, since that message fetches the broadcast anyway. But the tasks of a union's other branch do not fetch it.
+`scripts/fuzz 1032` sent a broadcast to three workers where one was paid for, and counted the rest as `retry_bytes` without any fault. A move is now free only beside a task that reads the same exchanges.

@@ -159,8 +159,12 @@ final class Balancer<T> {
   }
 
   private boolean isFree(Move<T> move) {
-    return !facts.sharesWork(move.task().subject)
-        || move.to().findBacklog(move.task()).filter(it -> !it.tasks.isEmpty()).isPresent();
+    T task = move.task().subject;
+    return !facts.sharesWork(task)
+        || move.to()
+            .findBacklog(move.task())
+            .filter(it -> it.tasks.stream().anyMatch(other -> facts.ridesWith(task, other.subject)))
+            .isPresent();
   }
 
   /** Asks back sent tasks that may not have started, for each worker that would end some sooner. */

@@ -64,6 +64,11 @@ public interface Facts<T> {
   /** Whether such a further message may be sent. If so, its bytes have now been set aside. */
   boolean tryPayForMessage(T task);
 
+  /** Whether a message with {@code other}, of the same part, has all that the task would share. */
+  default boolean ridesWith(T task, T other) {
+    return true;
+  }
+
   /** Whether the task uses the network, and this worker's link is full or broken. */
   boolean isLimitedByLink(T task, WorkerId worker);
 

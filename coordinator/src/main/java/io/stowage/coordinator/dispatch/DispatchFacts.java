@@ -120,6 +120,17 @@ final class DispatchFacts implements Facts<TaskExecution> {
     return run.stage().sharesWork();
   }
 
+  /** The tasks of a union's branches read different inputs, and so may not fetch a broadcast. */
+  @Override
+  public boolean ridesWith(TaskExecution run, TaskExecution other) {
+    return run.assignment().inputs().entrySet().stream()
+        .filter(
+            input ->
+                input.getValue() instanceof AssignedInput.AllSenders
+                    || input.getValue() instanceof AssignedInput.SomeSenders)
+        .allMatch(input -> other.assignment().inputs().containsKey(input.getKey()));
+  }
+
   /** Each message fetches the broadcasts anew. */
   @Override
   public boolean tryPayForMessage(TaskExecution run) {

@@ -217,4 +217,4 @@ The load took 340 s on free links.
 In the second night the killed member was the leader, and no job ended for 30 s. The new leader said that the catalog had gone back in time. Then the lead changed again, and all went on. So one member's state differed from the others', since that verdict is logged and would otherwise have stopped all three.
 
 The likely cause is our own swap of two unreleased builds of one cluster version. The second has the audit and the first does not, so each member gained other records as it replayed the log from its own snapshot. The command that archives the audit then fails on some members only.
-A released log does not do that, since the audit begins with the logged change of version. We did not reproduce it. **Nothing compares the members' states while they run,** so a divergence shows only when that member leads.
+A released log does not do that, since the audit begins with the logged change of version. We did not reproduce it. A new local cluster of the second build archived its audit, had each member killed twice, and showed nothing. **Nothing compares the members' states while they run,** so a divergence shows only when that member leads.

@@ -31,6 +31,8 @@ The entries also use these terms:
 - [The order of a relation](relation-order.md). Each bound relation carries it, and collecting calls, windows and ON CONFLICT use it.
 
 ### Optimizer
+- [Keys first](keys-first.md). A join's large input is filtered by its partner's measured keys before it moves.
+- [Conditions below a view that hides rows](conditions-below-views.md). Which may pass, and why the job's figures are then withheld.
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
 - [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work. A clock only ends the rare search that takes too long all the same.
 - [Partitioning an output for its readers](output-keys.md). An exchange that a write needs anyway routes by the keys that readers of such tables have wanted.
@@ -52,6 +54,8 @@ The entries also use these terms:
 - [Idioms that scale](scaling-idioms.md). Eight were quadratic.
 
 ### Execution
+- [The long tail of the profile](long-tail.md). The workers' phases beside their floors, and why the Vector API and a group-join operator were left out.
+- [Compiling what pays](compile-what-pays.md). The optimizing compiler's thresholds, and the trainings and flags that gained nothing.
 - [NUMERIC in vectors, keys and files](numeric-vectors.md). A vector has one scale until its rows differ, and the hash is the value modulo a prime.
 - [Narrow vectors, lent arrays and shared runs](narrow-vectors.md). Whole numbers are 32-bit codes whose bounds replace overflow checks, and a consumer that keeps nothing lets its input reuse arrays.
 - [Fewer passes in the streaming operators](streaming-passes.md). Windows work on lent pages, cheap branches are blended, and NUMERICs of mixed scales are computed at one.
@@ -95,6 +99,7 @@ The entries also use these terms:
 - [Looking for the next large cost](flat-profile.md). Profiles of every process found no single large cost, and a longer training saved about a tenth of the workers' time.
 
 ### Network
+- [Receivers follow an output that moves](moved-outputs.md). A slow, silent or dead sender makes no receiver fetch everything again.
 - [Exchanges](exchange.md). A task's output stays on its worker until the next stage pulls it.
 - [Exchanges of packed rows](bucketed-exchange.md). A row is packed once into a bucket, coded as hard as its link needs, and written at most once.
 - [Fingerprints first](fingerprints-first.md). A search for duplicates fetches hashes of the keys, and then only the rows whose hashes repeat.
@@ -107,6 +112,8 @@ The entries also use these terms:
 - [Measuring the network](measuring-the-network.md). Each worker gets a capped link in its own network namespace, and our byte counts are checked against the kernel's.
 
 ### Storage
+- [Mirrors](mirrors.md). A busy group gets more holders, and not more slices.
+- [Cold years](cold-years.md). Folders of values, and views of files.
 - [Changing columns](field-ids.md). Positions are renumbered by the catalog, and only the file reader knows ids, which are never reused.
 - [Subpartitions](subpartitions.md). A value is an attribute of a file and not of the routing, so the optimizer needs no new property.
 - [Growing ranges](growing-ranges.md). An oversized slice is cut at quantiles, the older slices stay on their workers, and tables with the same bounds follow.
@@ -141,6 +148,7 @@ The entries also use these terms:
 - [Verified backups](verified-backups.md). Each reads back what it needs, and a folder belongs to one cluster.
 
 ### Catalog
+- [The audit](audit.md). The catalog's own commands write it, and it is archived in a table.
 - [Publishing](publish.md). One log entry switches a table and ends its job, and every command can safely be sent twice.
 - [Storing second layouts](storing-second-layouts.md). A layout records which of its table's files it does not cover, so INSERTs never wait for it, and it is emptied when it cannot be kept true.
 - [Key claims](key-claims.md). A key is claimed before its work starts, keeps its replies, and covers the parts of a batch.
@@ -161,6 +169,9 @@ The entries also use these terms:
 - [Fair eviction](fair-eviction.md). Which history gives way, and when.
 
 ### Running jobs
+- [Serving first](serving-first.md). Tasks and compilers have a niceness, and no thread that serves inherits it.
+- [Jobs avoid crowded workers](crowded-workers.md). Queues are counted as messages come and go, and exchanges leave busy holders.
+- [Fresh files](fresh-files.md). A join that finds no common holder asks the writers about their third copies.
 - [Admission](admission.md). Two jobs run for each worker core, users take turns, and refusals share log entries so that a flood stays cheap.
 - [Retries](job-retry.md). Each way in which an attempt can end has its own retry policy, and older jobs win races for a table.
 - [Background jobs](background-jobs.md). Maintenance runs as ordinary statements of the user `system`, which bypass admission and are limited instead.
@@ -188,6 +199,10 @@ The entries also use these terms:
 - [The launcher](launcher.md). `./stowage` builds into immutable folders, and a cluster can be bootstrapped only by a permission that expires.
 
 ### Clients
+- [A driver's batch is one job](gathered-writes.md).
+- [Ledgers](ledgers.md). Each file is loaded once.
+- [PostgreSQL as a source](postgres-source.md), and REPEATABLE READ.
+- [An adapter for dbt](dbt-adapter.md).
 - [PostgreSQL's catalogs](pg-catalog.md). A small interpreter on the coordinator answers clients' queries of `pg_catalog`, with the parser and kernels of jobs.
 - [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with a thread for each session and blocking sockets.
 - [Running a night again](night-reruns.md). The job history is a night's memory, and a job that runs again takes along whatever makes its table anew.
@@ -242,13 +257,14 @@ The entries also use these terms:
 - The simulation's pauses, false alarms, cordons and orderly stops have changed the schedule of each seed. The planted bugs have not been run since, and no test requires that those four events occur.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `AccessControl`, `ExpressionAstBuilder`, `NumericVector` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `ExpressionAstBuilder`, `NumericVector` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
-- **On 500 machines [every job waited for the slowest one](target-mix-on-500-machines.md).** The size of 1,000 is untested: [the only run](earlier-runs-at-scale.md#one-thousand-machines), of a much earlier build, failed
+- Nothing compares the catalog members' states, so [one that has diverged](where-the-time-goes.md#a-member-that-had-diverged) shows only when it leads.
+- **On 493 machines small jobs [still wait behind large exchanges](where-the-time-goes.md#one-worker-on-each-of-493-machines).** The size of 1,000 is untested: [the only run](earlier-runs-at-scale.md#one-thousand-machines), of a much earlier build, failed
   on a network with many broken links, and its reasons were not recorded.
 - On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it). [A few slow machines](target-mix-on-260-machines.md#the-second-run) are declared dead now and then, and set small jobs' 99th percentile. A large exchange opens a connection for each pair of workers.
 - A lost worker's tasks that read a table can go only to its two other holders.

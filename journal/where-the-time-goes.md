@@ -136,7 +136,7 @@ More bytes were sent because free links no longer make workers code hard. The re
 
 This is 0062ef1b7, with the tables of the runs above. Each worker had 2.8 GB, and each catalog member four cores. All 5,083 answers were right, and no job failed.
 
-**At the target's rate for each machine it meets the goals for latency, also under faults. It sustains about four times that rate, which is half of the limit. A pause still costs a large job its whole exchange.**
+**At the target's rate for each machine it meets the goals for latency, also under faults. It sustains about four times that rate, which is half of the limit. A pause still cost a large job its whole exchange.**
 
 | 13,000 jobs an hour, links of 100 Mbit/s | Small | Medium | Large |
 |---|---|---|---|
@@ -185,7 +185,7 @@ The first night ran 94f4425a8. The second ran 6a7d45087 with two later commits o
 | The tasks' processor s, and their checks' | | 21,700 and 5,300 | 23,700 and 5,600 |
 | The night, s; jobs an hour | | 375; 40,000 | 424; 35,400 |
 
-The baseline's typical times are of its whole night. **The limit** for the first night is 59 s of all links and 55 s of all cores, or about 250,000 jobs an hour. For the typical small job it is 0.06 s, and for the large one 0.6.
+Repeated bytes are counted before coding, so they compare with the 1,130 GB shuffled, of which they are 13% and 12%. The baseline's typical times are of its whole night. **The limit** for the first night is 59 s of all links and 55 s of all cores, or about 250,000 jobs an hour. For the typical small job it is 0.06 s, and for the large one 0.6.
 
 | First night | Small | Its slowest 1% | Medium | Large |
 |---|---|---|---|---|

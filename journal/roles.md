@@ -35,6 +35,18 @@ All of this was reasoned. `DirectoryLoginTest` runs it against Debian's slapd.
 
 The method of authentication tells a stranger whether a name is a local user's.
 
+## At the size of a firm
+2,000 random histories of 80 statements agreed with PostgreSQL.
+
+With 3,000 users in three of 100 teams each, 20,000 tables and 60,000 grants, this is the catalog's processor time for a job that reads four tables. It was measured in one process, on a busy machine, as the last of four rounds of 400 jobs.
+
+| Job | Superuser | Direct grants | Through teams |
+|---|---|---|---|
+| A query | 0.58 ms | 0.77 ms | 0.87 ms |
+| CREATE OR REPLACE TABLE | 2.96 ms | 3.27 ms | 3.42 ms |
+
+On real processes (`scripts/teams-check/scale.py`) a member's job first took 3 to 4 ms more than the admin's 38 ms. She also had her own schema on the search path, which costs a call to resolve names. With the same path for both, her median was 39.7 ms and his 40.5, and the catalog spent 0.5 ms more on her job.
+
 ## What is left
 - `information_schema` has no `applicable_roles` or `enabled_roles`.
 - The limit on grants is not checked when default privileges add to them. The limit on the catalog's memory is.

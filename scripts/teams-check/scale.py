@@ -41,6 +41,8 @@ def check() -> None:
         run_all(target, [f'CREATE TABLE s{table % TEAMS}.t{table} (k BIGINT, v BIGINT)' for table in range(TABLES)])
         admin.run("ALTER USER u0 PASSWORD 'x'")
         sessions = {'admin': admin, 'member': target.session(0, 'u0', 'x')}
+        # A longer search path costs a call of its own, whatever the user's rights are.
+        sessions['member'].run('SET search_path = public')
         expect('a member cannot read the tables of other teams', '42501' in sessions['member'].outcome('TABLE s50.t50'))
 
         readable = [f's{table % TEAMS}.t{table}' for table in range(TABLES) if table % TEAMS in (0, 7, 31)]

@@ -563,7 +563,7 @@ public final class AdaptivePlanRunner {
         var launch =
             new FragmentDecision.Launch(
                 semiJoin.input(), planned.stage(), planned.assignments(), planned.sampling());
-        if (passesGuard(launch, wave)) {
+        if (replanner.mayAdopt(launch) && passesGuard(launch, wave)) {
           add(launch, wave);
           return true;
         }

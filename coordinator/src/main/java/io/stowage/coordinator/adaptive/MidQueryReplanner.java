@@ -116,6 +116,12 @@ final class MidQueryReplanner {
     }
   }
 
+  /** Whether the checker would let {@link #adopt} take a launch that the job can do without. */
+  boolean mayAdopt(FragmentDecision.Launch launch) {
+    return PlanChecker.acceptsPinned(
+        ReadyFragmentFinder.replace(plan, launch.subtree(), launch.stage()), tables());
+  }
+
   /** Gives a window the finished stage that has summarized its rows. */
   void attach(StageExecution summary, PhysicalPlan window) {
     JobPlan reading =

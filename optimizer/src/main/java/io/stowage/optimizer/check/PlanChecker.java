@@ -64,6 +64,11 @@ public final class PlanChecker {
 
   /** Whether the claims of such a plan hold, for a change that a job can do without. */
   public static boolean acceptsPinned(JobPlan plan, TableLookup tables) {
+    try {
+      OperatorPositionVerifier.check(plan);
+    } catch (PlanRejection rejection) {
+      return false;
+    }
     PlanChecker checker = new PlanChecker(plan, tables);
     return checker.passes(checker.scanned.keySet());
   }

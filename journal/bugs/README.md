@@ -1,5 +1,6 @@
 # Bugs
 Each entry says how a bug showed, what caused it, how it was fixed, which test shows it, and what the fix cost. Some older ones name tests that have since been renamed, or removed with rolling upgrades or other code.
+[The known issues](../../README.md#known-issues) are those that are still open, and the journal lists [the other open problems](../README.md#open-problems).
 [The promise check](../promise-check.md) records the runs that look for more.
 
 ## Found at 04b6a0b5 or since

@@ -1,7 +1,7 @@
 # The promise check
 
 [The check](../scripts/promise-check/README.md) records what clients send and get back while nodes fail under load, and judges the record against
-[the promises](../docs/promises.md), which began as [those of 9b87dbd5](promises-audit.md). It was written by a model that wrote none of the system. Every run is listed, also those that failed.
+[the promises](../docs/guarantees.md), which began as [those of 9b87dbd5](promises-audit.md). It was written by a model that wrote none of the system. Every run is listed, also those that failed.
 
 | Commit | Seed | Faults | Requests | Result |
 |---|---|---|---|---|
@@ -290,7 +290,7 @@ One query of this run took 25.6 s to plan. A coordinator was paused for 25.5 s.
 
 ## Groups, takeovers, computed copies and pools
 The check's cluster has 12 cores and idle links, so by itself it had one group and computed no copies. No task was large enough to split, and no fault was aimed at a takeover.
-[P91 to P100](../docs/promises.md#groups-takeovers-copies-and-pools) list what is promised of these.
+[P91 to P100](../docs/guarantees.md) list what is promised of these.
 
 | Mechanism | Reached by | How a run shows it | Not reached |
 |---|---|---|---|
@@ -372,7 +372,7 @@ No sample of seeds 2003 and 2004 had more than `max_jobs` running. But in 225 of
 Each place that the catalog deals out is good for one job, and these jobs are short. The manual allows that wait.
 
 ## History, keys, random values and jobs that recur
-[P110 to P151](../docs/promises.md#history-and-backups) list what is promised of these. Their authors wrote `past`, `keys`, `claims` and three queries of `values`. A model that wrote none of the system read those, and added the rest.
+[P110 to P151](../docs/guarantees.md) list what is promised of these. Their authors wrote `past`, `keys`, `claims` and three queries of `values`. A model that wrote none of the system read those, and added the rest.
 
 | Mechanism | Reached by | What was added | Not reached |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The audit of the promises of 9b87dbd5
 
-This was `docs/promises.md` until that became [the plain list of today's promises](../docs/promises.md). All below is unchanged, so it also keeps the wording of P1 to P90 and the source of each.
+This was `docs/promises.md` until that became a plain list of the promises, which is now part of [the guarantees](../docs/guarantees.md). All below is unchanged, so it also keeps the wording of P1 to P90 and the source of each.
 
 This list is frozen: check later work against it, and not against later documents. A promise that is reworded or withdrawn is not thereby kept.
 

@@ -1,7 +1,7 @@
 # Open: rank 2.
 """Security: in a cluster that was open before its upgrade, a user from that time who takes a name first gets what a colleague sends to it.
 
-Promise: docs/promises.md, P84.
+Promise: docs/guarantees.md, P84.
 Cause: those users keep CREATE on public, which their programs need. See journal/bugs/access-upgraded-cluster-stays-open.md.
 Until it is fixed: REVOKE CREATE ON SCHEMA public FROM PUBLIC, and ON DATABASE stowage.
 """

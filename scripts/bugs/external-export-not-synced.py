@@ -1,6 +1,6 @@
 """Lost data: a COPY to a file:// folder is confirmed before its last steps are on disk, so a power cut can make it unreadable or lose it.
 
-Promise: P12 and P79 of docs/promises.md. docs/guarantees.md: any process may "lose its power", which costs "never a right answer or a confirmed write".
+Promise: P12 and P79 of docs/guarantees.md. The same page: any process may "lose its power", which costs "never a right answer or a confirmed write".
 Shown: strace follows every node during a COPY to a new folder. The folder is not synced after _INCOMPLETE has been deleted, so a power cut
 in the next seconds brings the marker back, and read_parquet then refuses the confirmed output for good (55000). The new folders are
 not synced into their parents either, so a file system that orders nothing may lose all of it. The missing calls were seen; no power was cut.

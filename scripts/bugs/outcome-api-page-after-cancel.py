@@ -1,6 +1,6 @@
 """Broken promise: after a cancel that came too late, the job API answers a published EXPLAIN ANALYZE's fetch with the definite error 55000.
 
-Promise: P21, P26 and P28 of docs/promises.md. docs/guarantees.md, "Any other error: Failed or cancelled. Nothing was published, or ever will be."
+Promise: P21, P26 and P28 of docs/guarantees.md. The same page, "Any other error: Failed or cancelled. Nothing was published, or ever will be."
 Shown: a client cancels `EXPLAIN ANALYZE INSERT ...`, is told that the job is `ready`, and so fetches page 0. It gets "the job has no page 0 to
 fetch; wait until it is ready" with 55000, although the table has the row. The promise check met it with seed 201.
 Cause (confirmed): gateway/.../jobapi/HttpJob.java, fail, ends a published job as Done without a page, on the cancel's own thread, and so

@@ -1,6 +1,6 @@
 """Broken promise: a worker that starts while the catalog has stopped for having lost its disks exits, and so does not join when the right disks are back.
 
-Promise: P43 and P49 of docs/promises.md: "No node ends by itself", and a node that restarts "joins again by itself".
+Promise: P43 and P49 of docs/guarantees.md: "No node ends by itself", and a node that restarts "joins again by itself".
 Shown: the only member starts on an empty folder without its marker, and is stopped by the nodes that remember the first catalog. A worker and a coordinator restart then.
 Workers that were running wait, and join again. The promise check's seed 360 met it.
 Cause: CoordinatorDiscovery.ask passed on every error but a failed connection, and WorkerNodeRunner.awaitCoordinators did not catch the catalog's 57P03.

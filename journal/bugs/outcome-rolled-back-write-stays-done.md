@@ -4,7 +4,7 @@
 
 **Found by.** The author of [the list of promises](../promises-audit.md#where-the-documents-promise-less), as its weak spot W8.
 
-**How it showed.** After BEGIN, INSERT and ROLLBACK the table had no such row, and the INSERT was `done`, like one that had been committed. This is W8 of [the promises](../../docs/promises.md).
+**How it showed.** After BEGIN, INSERT and ROLLBACK the table had no such row, and the INSERT was `done`, like one that had been committed. This is W8 of [the promises](../promises-audit.md#where-the-documents-promise-less).
 
 **Cause.** A write's row is final when its statement returns, and nothing tied it to the end of its transaction.
 

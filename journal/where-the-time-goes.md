@@ -208,7 +208,9 @@ The load took 340 s on free links.
 ### What stands in the way
 1. **The mix grows faster than the cluster.** Large jobs become both larger and more frequent, so a machine of 1,000 has twice the large jobs' work of one of 500. Coding pages took 22% of the workers' samples and computed copies 13%, while links were mostly idle.
 2. **A large exchange holds up small jobs.** In the slowest, one receiver waited 10 to 19 s for a few megabytes while the others waited half a second.
-3. **A task that waits behind other jobs' tasks was not moved.** In the load one waited 75 s while 97% of the workers were idle.
+   In the second night that was 70% of the waits of the small jobs that took over 9 s before the faults, on about ten workers. Our guess, not yet tested: a large job's requests, which two slow peers hold for seconds,
+   fill the receiver's whole window (`TransferRequestQueue.hasRoomFor`). Requests that are long overdue could stop counting against it.
+3. **A task that waits behind other jobs' tasks was not moved.** In the load one waited 75 s while 97% of the workers were idle. [It is now](crowded-workers.md), which no fleet has yet shown.
 4. **A relay that is made again fetches its group's whole input through one link,** which took up to 60 s. Most repeated bytes are of one template, `handovers`, whose exchange is 120 GB before it is coded.
 5. **A restart under load is slow.** In the first minute after it, tasks took four to five times their processor time, and some small jobs 40 s.
 6. A fifth of the catalog leader's time went into [snapshots that no query needed](catalog-costs.md#reads-that-pile-up).

@@ -14,6 +14,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -54,10 +55,14 @@ public interface Catalog {
     return scope.equals(SessionScope.NONE) ? this : new SessionCatalog(this, scope);
   }
 
-  /** Returns those of the named tables that exist, all from one consistent state of the catalog. */
+  /**
+   * Returns those of the named tables that exist, all from one consistent state of the catalog. The
+   * audit's stored part is left out, since it takes no layouts or mirrors.
+   */
   default TableLookup tables(Collection<String> names) {
     List<RequiredPrivilege> needs =
         names.stream()
+            .filter(name -> !name.equals(Privilege.AUDIT))
             .map(name -> new RequiredPrivilege(name, RequiredPrivilege.Right.NONE))
             .toList();
     return TableLookup.of(call(new CatalogQuery.ReadTables(UserIdentity.ADMIN, needs)).tables());

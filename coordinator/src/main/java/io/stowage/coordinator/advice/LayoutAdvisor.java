@@ -125,7 +125,8 @@ public final class LayoutAdvisor {
                 new CatalogQuery.ListJobs(
                     JobFilter.inStates(JobState.DONE), true, true, CatalogQuery.MAX_PAGE))
             .limit(MOST_RECORDED_JOBS)
-            .filter(job -> visibility.includes(job) && reusesLayouts(job))
+            .filter(job -> visibility.includes(job) && visibility.seesFiguresOf(job))
+            .filter(LayoutAdvisor::reusesLayouts)
             .toList();
     List<String> names =
         recorded.stream()

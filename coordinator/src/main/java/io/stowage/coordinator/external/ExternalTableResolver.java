@@ -96,6 +96,16 @@ public final class ExternalTableResolver {
 
   /** Empty unless the name is an {@link ExternalTableName}. */
   public Optional<Table> find(String name) {
+    try {
+      return listOrOpen(name);
+    } catch (StowageException e) {
+      throw ExternalTableName.parse(name).filter(this::isClosed).isPresent()
+          ? ClosedFileErrors.withoutValues(e)
+          : e;
+    }
+  }
+
+  private Optional<Table> listOrOpen(String name) {
     return ExternalTableName.parse(name)
         .map(
             call ->
@@ -189,9 +199,13 @@ public final class ExternalTableResolver {
             .map(Scan.class::cast)
             .filter(scan -> opened.containsKey(scan.table()))
             .toList();
-    opened.forEach(
-        (name, table) ->
-            table.prepareFor(scans.stream().filter(scan -> scan.table().equals(name)).toList()));
+    try {
+      opened.forEach(
+          (name, table) ->
+              table.prepareFor(scans.stream().filter(scan -> scan.table().equals(name)).toList()));
+    } catch (StowageException e) {
+      throw closedFileErrors().screen(e);
+    }
   }
 
   private String fingerprint() {
@@ -227,11 +241,28 @@ public final class ExternalTableResolver {
   /** What the client should hear about how the files are read. */
   public List<String> notices() {
     return new TreeMap<>(opened)
-        .values().stream()
-            .flatMap(table -> table.notices().stream())
+        .entrySet().stream()
+            .filter(
+                table -> ExternalTableName.parse(table.getKey()).stream().noneMatch(this::isClosed))
+            .flatMap(table -> table.getValue().notices().stream())
             .distinct()
             .limit(MOST_NOTICES)
             .toList();
+  }
+
+  /** For the files that have been opened so far. */
+  public ClosedFileErrors closedFileErrors() {
+    return new ClosedFileErrors(
+        opened.keySet().stream()
+            .flatMap(name -> ExternalTableName.parse(name).stream())
+            .filter(this::isClosed)
+            .map(call -> locationOf(call).url())
+            .toList());
+  }
+
+  /** Whether the user may read a call's files only through its view. */
+  private boolean isClosed(ExternalTableName call) {
+    return call.view().isPresent() && !mayRead(call);
   }
 
   /** The tables that have been opened, by name. */

@@ -136,7 +136,7 @@ record CoordinatorContext(
     notices.accept(snapshot.external().notices());
     return planned
         .madeFrom(snapshot, request.statement())
-        .readingOutside(snapshot.external().sources());
+        .readingOutside(snapshot.external().sources(), snapshot.external().closedFileErrors());
   }
 
   /**

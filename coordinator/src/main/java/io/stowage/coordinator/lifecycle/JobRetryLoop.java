@@ -3,7 +3,9 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.systemtables.AuditArchivedException;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.optimizer.OptimizerSettings;
@@ -81,6 +83,8 @@ final class JobRetryLoop {
         // What is missing may be a file of a second layout, and no job waits for one of those.
         settings = settings.withSecondLayouts(false);
         metrics.retried();
+      } catch (AuditArchivedException _) {
+        replan(List.of(Privilege.AUDIT));
       } catch (StowageException e) {
         if (e.state() == SqlState.FALSE_FILE_CLAIM && settings.trustContents()) {
           LOGGER.log(

@@ -3,6 +3,8 @@ package io.stowage.coordinator.statement;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.admission.JobDemand;
 import io.stowage.coordinator.catalogclient.PinnedInputs;
+import io.stowage.coordinator.external.ClosedFileErrors;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -48,7 +50,7 @@ public record PlannedStatement(
   }
 
   /** The same, for a result that tells of these places, whether or not any task scans them. */
-  public PlannedStatement readingOutside(List<String> sources) {
+  public PlannedStatement readingOutside(List<String> sources, ClosedFileErrors closed) {
     return sources.isEmpty() || isProvisional()
         ? this
         : new PlannedStatement(
@@ -58,7 +60,11 @@ public record PlannedStatement(
             claim,
             attemptContext -> {
               attemptContext.noteOutsideSources(sources);
-              return body.run(attemptContext);
+              try {
+                return body.run(attemptContext);
+              } catch (StowageException e) {
+                throw closed.screen(e);
+              }
             });
   }
 

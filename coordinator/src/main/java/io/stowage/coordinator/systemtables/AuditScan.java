@@ -7,8 +7,6 @@ import io.stowage.catalog.auditrecord.AuditRecord;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.systemtables.AuditSystemTables.AuditRow;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
@@ -57,9 +55,7 @@ final class AuditScan {
       return recent;
     }
     if (!isStored) {
-      throw new StowageException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the audit was first archived while the statement was planned; send it again");
+      throw new AuditArchivedException();
     }
     Scan scan = pushdown.scan();
     Map<Column, Column> ofRecent = renumbered(scan.columns(), columnIds);

@@ -173,6 +173,8 @@ class AuditTest extends InMemoryClusterTestBase {
             "CREATE OR REPLACE TABLE system.audit AS SELECT 1 AS id",
             "CREATE TABLE system.audit CLONE t",
             "CREATE TABLE part CLONE system.audit",
+            "CREATE TABLE part CLONE system.audit FOR TIMESTAMP AS OF now()",
+            "SELECT count(*) FROM system.audit FOR TIMESTAMP AS OF now()",
             "CREATE VIEW system.audit AS SELECT 1",
             "CREATE UNIQUE INDEX ON system.audit (id)",
             "ALTER TABLE system.audit RENAME TO other",
@@ -226,6 +228,31 @@ class AuditTest extends InMemoryClusterTestBase {
     assertThat(admin.run("SELECT user_name FROM system.audit ORDER BY id LIMIT 1"))
         .isEqualTo("admin");
     assertThat(admin.run("SELECT recent_bytes < 4500000 FROM system.audit_status")).isEqualTo("t");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " WHERE EXISTS (SELECT FROM system.users)"})
+  void aQueryIsPlannedAgainIfTheFirstArchivingOvertakesIt(String condition) {
+    fill();
+    var reader = cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    reader.interceptor =
+        (request, send) -> {
+          var reply = send.get();
+          if (request instanceof CatalogQuery.ReadTables) {
+            archive();
+          }
+          return reply;
+        };
+    assertThat(reader.connect("bob").run(GAPLESS + condition)).isEqualTo("t|t|1");
+  }
+
+  @Test
+  void aQueryOfItsStoredPartStopsNoAdvice() {
+    fill();
+    archive();
+    admin.run(GAPLESS);
+
+    assertThat(admin.run("TABLE system.advice")).isEmpty();
   }
 
   @Test

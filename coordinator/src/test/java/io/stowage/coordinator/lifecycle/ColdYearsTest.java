@@ -12,6 +12,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Old rows go into folders of files, and stay readable through a view. */
 class ColdYearsTest extends ExternalFilesTestBase {
@@ -111,6 +112,41 @@ class ColdYearsTest extends ExternalFilesTestBase {
         .startsWith("22023");
     admin.run("REVOKE SELECT ON LOCATION lake FROM ann");
     assertThat(reader.error("SELECT * FROM few")).startsWith("42501");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", types => 'n INT'"})
+  void noErrorOrNoticeQuotesARowThatAViewOfFilesHides(String options) throws IOException {
+    String good = "who,n\n" + "me,5\n".repeat(30_000);
+    write("in/a.csv", good);
+    run(
+        "CREATE VIEW few AS SELECT * FROM read_csv('@/in'%s) WHERE who = 'me'; GRANT SELECT ON few TO PUBLIC"
+            .formatted(options));
+    admin.run("CREATE USER reader");
+    SessionTestClient reader = cluster.first().connect("reader");
+    assertThat(reader.error("SELECT who::int FROM few")).contains("\"me\"");
+
+    write("in/b.csv", good + "secret,1,2\n");
+    assertThat(error("TABLE few")).contains("secret");
+    assertThat(reader.error("TABLE few")).startsWith("22P04").doesNotContain("secret");
+
+    write("in/b.csv", good + "you,secret\n");
+    if (options.isEmpty()) {
+      assertThat(noticesOf(client)).contains("secret");
+      assertThat(noticesOf(reader)).isEmpty();
+    } else {
+      assertThat(error("TABLE few")).contains("secret");
+      for (String read :
+          List.of("TABLE few", "SELECT sum(n) FROM few", "COPY (TABLE few) TO STDOUT")) {
+        assertThat(reader.error(read)).startsWith("22P02").doesNotContain("secret");
+      }
+    }
+    assertThat(reader.run("SELECT error FROM system.jobs")).doesNotContain("secret");
+  }
+
+  private static String noticesOf(SessionTestClient reader) {
+    reader.run("SELECT max(n) FROM few");
+    return String.join("\n", reader.session().takeNotices());
   }
 
   @Test

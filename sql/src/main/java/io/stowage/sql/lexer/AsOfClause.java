@@ -1,5 +1,6 @@
 package io.stowage.sql.lexer;
 
+import io.stowage.model.access.Privilege;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -47,6 +48,10 @@ public record AsOfClause(boolean byVersion, List<SqlToken> point) {
   }
 
   public PastTableName of(String table) {
+    if (table.equals(Privilege.AUDIT)) {
+      // A version would have only the rows that had been archived.
+      throw point.getFirst().unsupported("AS OF for the audit", "filter it by recorded_at");
+    }
     return constant()
         .or(() -> Optional.ofNullable(point.getFirst().resolution().pastPoints().get(words())))
         .map(value -> new PastTableName(table, byVersion && value != PastTableName.LATEST, value))

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
@@ -75,15 +76,18 @@ class AuditTest extends InMemoryClusterTestBase {
 
   @Test
   void aReadIsRecordedBeforeItsFirstRowAndWithoutAnotherCommand() {
-    AtomicInteger commands = new AtomicInteger();
+    List<Object> commands = new CopyOnWriteArrayList<>();
     cluster.first().interceptor =
         (request, call) -> {
-          commands.addAndGet(request instanceof CatalogCommand<?> ? 1 : 0);
+          // The third copies of the table may be reported at any time.
+          if (request instanceof CatalogCommand<?> && !(request instanceof ReplicaCatalogCommand)) {
+            commands.add(request);
+          }
           return call.get();
         };
     eve.run("SET ROLE finance; SET query_tag = 'month end'");
     try (var _ = ((StatementReply.Rows) eve.reply("TABLE t")).rows()) {
-      assertThat(commands).hasValue(1);
+      assertThat(commands).hasSize(1);
       assertThat(
               admin.run(
                   "SELECT role_name, query_tag, sql_text FROM system.audit WHERE user_name = 'eve'"))

@@ -16,6 +16,7 @@ Publication is the same as for any folder, and `FolderPublicationTest` stops it 
 
 ## Views
 A call in a view is a table of another name than the same call in its reader's statement, so the owner's right cannot serve both.
+At first a reader could spell that name as a quoted identifier, and so read any file with the owner's right. No identifier may now contain the mark of such a name.
 The stored text has each call in canonical form, with its columns. Without those, a later file with its columns in another order would have changed what `*` means, with no error.
 A computed URL is refused, because whether the reader may see the files must be known before the view is bound. A night orders and lists the files of the views that a job reads.
 

@@ -50,7 +50,8 @@ final class PostgresSourceTest {
         CREATE INDEX ON accounts (id);
         CREATE TABLE bank AS SELECT 0::bigint AS balance;
         CREATE TYPE mood AS ENUM ('sad', 'ok');
-        CREATE DOMAIN weight AS numeric(6, 2);
+        CREATE DOMAIN amount AS numeric(6, 2);
+        CREATE DOMAIN weight AS amount;
         CREATE TABLE "Odd One" (
           i int, "a ""b" text COLLATE "und-x-icu", c char(3), v varchar(5), n numeric, w weight, f float8, d date, t timestamptz, b bool,
           u uuid, y bytea, j jsonb, s interval, a int[], m mood, ip inet, z timetz, bits bit(2), o oid, q "char") PARTITION BY LIST (b);

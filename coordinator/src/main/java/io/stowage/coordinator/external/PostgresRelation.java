@@ -51,9 +51,13 @@ record PostgresRelation(
   /** A domain counts as its base type. Types that users have made have OIDs from 16384 on. */
   private static final String COLUMNS =
       """
-      SELECT attname, CASE WHEN typtype = 'd' AND typbasetype < 16384 THEN pg_catalog.format_type(typbasetype, typtypmod)
-                           WHEN t.oid < 16384 THEN pg_catalog.format_type(atttypid, atttypmod) ELSE '' END
-      FROM pg_catalog.pg_attribute JOIN pg_catalog.pg_type t ON t.oid = atttypid
+      SELECT attname, (
+        WITH RECURSIVE base (oid, typmod) AS (
+          SELECT atttypid, atttypmod
+          UNION ALL SELECT typbasetype, typtypmod FROM base JOIN pg_catalog.pg_type USING (oid) WHERE typtype = 'd')
+        SELECT CASE WHEN oid < 16384 THEN pg_catalog.format_type(oid, typmod) ELSE '' END
+        FROM base JOIN pg_catalog.pg_type USING (oid) WHERE typtype <> 'd')
+      FROM pg_catalog.pg_attribute
       WHERE attrelid = ?::pg_catalog.regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum""";
 
   static PostgresRelation describe(Connection connection, String table) throws SQLException {

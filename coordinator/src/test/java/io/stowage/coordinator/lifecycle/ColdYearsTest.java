@@ -150,6 +150,18 @@ class ColdYearsTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void noQuotedNameBorrowsTheRightOfAViewsOwner() throws IOException {
+    write("in/a.csv", "x\n1\n");
+    run("CREATE VIEW v AS SELECT * FROM read_csv('@/in') WHERE x > 1; GRANT SELECT ON v TO PUBLIC");
+    admin.run("CREATE USER reader");
+    SessionTestClient reader = cluster.first().connect("reader");
+    for (String url : List.of("@/in", "@/in/a\".\"csv")) {
+      assertThat(reader.error(at("SELECT * FROM v, \"read_csv('" + url + "', 0view => 'v')\" f")))
+          .startsWith("42939");
+    }
+  }
+
+  @Test
   void aViewKeepsItsColumnsWhateverFilesCome() throws IOException {
     write("in/b.csv", "x,y\n1,2\n");
     run("CREATE VIEW v AS SELECT * FROM read_csv('@/in', header => TRUE, filename => 'f')");

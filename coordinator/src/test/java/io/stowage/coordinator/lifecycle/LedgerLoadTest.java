@@ -88,12 +88,13 @@ class LedgerLoadTest extends ExternalFilesTestBase {
   }
 
   @Test
-  void theLedgerIsFoundByTheSearchPath() throws IOException {
+  void loadersWithDifferentSearchPathsShareTheLedgerBesideTheTable() throws IOException {
     write("in/a.csv", "k,note\n1,a\n");
     run("CREATE SCHEMA ann; SET search_path = ann, public");
     assertThat(load()).isEqualTo("COPY 1");
+    run("SET search_path = public");
     assertThat(load()).isEqualTo("COPY 0");
-    assertThat(run("SELECT count(*) FROM ann.t_files")).isEqualTo("1");
+    assertThat(run("SELECT count(*) FROM public.t_files")).isEqualTo("1");
   }
 
   @Test

@@ -104,6 +104,11 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
     return with(OF_VIEW, view);
   }
 
+  /** Whether an identifier could be, or be part of, the name of a view's call. */
+  public static boolean imitatesViewCall(String identifier) {
+    return identifier.contains(OF_VIEW + " => ");
+  }
+
   /** The view that makes the call, if one does. */
   public Optional<String> view() {
     return option(OF_VIEW);

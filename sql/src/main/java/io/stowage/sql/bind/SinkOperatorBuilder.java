@@ -181,7 +181,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
   }
 
   /**
-   * * A CSV file shows values as COPY TO STDOUT does. But a single file must have its sort keys as
+   * A CSV file shows values as COPY TO STDOUT does. But a single file must have its sort keys as
    * they are.
    */
   private static Expr exported(

@@ -2,6 +2,7 @@ package io.stowage.sql.lexer;
 
 import com.google.common.base.Splitter;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
@@ -58,6 +59,10 @@ public final class CanonicalTableName {
   public static String part(SqlToken token) {
     if (token.value().contains(".")) {
       throw token.unsupported("a dot within the name of a table, a view or a schema");
+    }
+    // It would be scanned with the rights of that view's owner.
+    if (ExternalTableName.imitatesViewCall(token.value())) {
+      throw token.error(SqlState.RESERVED_NAME, "this name is reserved for the files of a view");
     }
     return token.value();
   }

@@ -39,7 +39,7 @@ public final class FileFunctionArguments {
             "only read_parquet, read_csv and read_json read a URL; credentials belong in CREATE LOCATION");
       }
     } else if (ExternalTableName.takesNames(function.value())) {
-      if (position >= 2 || first.value().contains("://") || first.value().contains("password=")) {
+      if (position >= 2 || first.value().matches("(?s).*(://|password\\s*=).*")) {
         throw first.error(
             SqlState.UNDEFINED_FUNCTION,
             function.value()

@@ -3,6 +3,7 @@ package io.stowage.sql.statement;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.schema.NameResolution;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.FileFunctionArguments;
@@ -34,10 +35,10 @@ record CopyFromFilesParser(TokenCursor tokens) {
     Map<String, String> options = new TreeMap<>();
     tokens.accept("with");
     if (tokens.peek().is("(")) {
-      tokens.list(() -> option(names, options));
+      tokens.list(() -> option(table, names, options));
     }
     while (!tokens.atEnd()) {
-      option(names, options);
+      option(table, names, options);
     }
     Optional<String> ledger = Optional.ofNullable(options.remove(LEDGER));
     if (ledger.equals(Optional.of(table))) {
@@ -62,21 +63,29 @@ record CopyFromFilesParser(TokenCursor tokens) {
         Optional.empty());
   }
 
-  private String option(Map<String, SqlToken> names, Map<String, String> options) {
+  private String option(String table, Map<String, SqlToken> names, Map<String, String> options) {
     SqlToken name = tokens.name();
     String option = name.is("csv") ? FORMAT : name.value();
     if (names.put(option, name) != null || OF_THE_TABLE.contains(option)) {
       throw name.error(
           SqlState.SYNTAX_ERROR, "COPY has no option %s, or has it twice".formatted(name));
     }
-    options.put(option, name.is("csv") ? name.value() : valueOf(name));
+    options.put(
+        option, name.is("csv") ? name.value() : name.is(LEDGER) ? ledgerOf(table) : valueOf(name));
     return option;
   }
 
+  /** By the search path, each user would get a ledger of her own, and load every file again. */
+  private String ledgerOf(String table) {
+    return TargetNameParser.created(
+        tokens,
+        false,
+        ObjectNames.isTemporary(table)
+            ? NameResolution::foundOrCreated
+            : (_, name) -> ObjectNames.of(ObjectNames.schemaOf(table), name));
+  }
+
   private String valueOf(SqlToken option) {
-    if (option.is(LEDGER)) {
-      return TargetNameParser.created(tokens, false, NameResolution::foundOrCreated);
-    }
     tokens.accept("as");
     SqlToken next = tokens.peek();
     boolean isBare =

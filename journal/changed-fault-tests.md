@@ -337,3 +337,19 @@ A model that wrote none of these changes read them, and agreed with the four ver
 
 Two later changes have had no second reader. `store-long-transactions-keep-table-unregrouped` held once although nobody had fixed its bug. We do not know why, so it is marked as a race and may now hold or fail.
 `DeliveredPropertyVerifier` exempts a window from totals from its check of `single`, as it does the broadcast join that such a window runs as.
+
+## A simulated reader's patience
+`DispatchSimulationTest.noReaderGivesUpForASendersFault` failed once, and its author changed `SimulatedFleet` in 02b0cf789. A reader's 3 s had run from the start of its sender's pause, and now run from when it first misses the output.
+A model that wrote neither read the change, and ran both forms. **The test was wrong, and its replacement is right, but a little less sharp.**
+
+The old form fails seeds 543 and 1417 of the first 3,000. In both, a reader that had itself been silent came to a later task of its message, and gave up at its first try, before any heartbeat could name the sender.
+A worker does not do that: `SenderCalls` counts from each call's own first sending. The new form passes 10,000 seeds. The limit, the faults, the seeds and the assertion stay, and the other tests have no such patience.
+
+| Planted fault | Seeds of 300 that fail, before | Now |
+|---|---|---|
+| Readers hear of no absent sender | 55 | 50 |
+| They hear of no move | 77 | 77 |
+| They hear of an absent sender 2 s late | 27 | 14 |
+
+So the build still catches each. **Both forms are more patient than a worker** in one case: they wait 3 s for a crashed sender, while a worker that has had no news waits only for as long as its message had run before that call.
+The test therefore does not show that a new reader outlasts a crash. Such a reader fails and is sent again, which the other tests of that class cover.

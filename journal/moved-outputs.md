@@ -48,4 +48,7 @@ One run of `bench late-fault` left 0.40 of the job after a worker's death. On 60
 - **Readers that were sent at once gave up and were sent again,** twenty times a second in the simulation, until they had no launches left. One that has given up now waits in the coordinator.
 
 ## The checks
-`DispatchSimulationTest` requires that no reader gives up for a pause, a stop or a crash, and that no move leads to other rows. `MovedOutputsTest` stops a real sender at any call, and requires each row once and no other sender's block twice.
+`DispatchSimulationTest` requires that no reader with [3 s of patience](changed-fault-tests.md#a-simulated-readers-patience) gives up for a pause, a stop or a crash, and that no move leads to other rows. `MovedOutputsTest` stops a real sender at any call, and requires each row once and no other sender's block twice.
+
+A second reader paused and killed real workers beside 67 jobs, among them joins, sorts, `LIMIT` and keys from `random()`. All answers were right.
+But in a `CREATE TABLE AS` of ten million rows on four workers of 400 MB, whose receivers are not split, one death still cost all four their progress, in both such runs.

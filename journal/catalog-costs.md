@@ -72,6 +72,7 @@ Packing them is then only a change of representation, a few thousand files after
 
 **What still follows a size.**
 - A COMMIT costs about 0.6 ms for each table, spread thinly over the history's pages. Putting off the history would leave 28% of it, so it needs another design.
+  Renaming, dropping and committing 2,000 tables allocated 524 MB, and about 200 MB of that was a copy of a whole page for each changed key. A page that has just changed is now in runs of about 512 bytes, and a change copies one: 333 MB, with the same stored pages. The time was not measured again. Changing pages in place was rejected, because copies, streams and values all share them.
   A page now resumes its search where the last one ended. That took 3,000 tables from 2,844 and 2,157 ms to 2,115 and 1,421, in two rounds on a very busy machine.
 - RESTORE reads each file's holders, a purge takes each file out of the workers' counts, and a small commit adds up the rows of all files. These are loops over arrays.
 - After each commit, the searches for repairs and for compactions examine the whole table again, though without the lock.

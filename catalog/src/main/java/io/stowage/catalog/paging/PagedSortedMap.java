@@ -132,7 +132,7 @@ public final class PagedSortedMap {
     return Streams.stream(
             Iterators.concat(
                 Iterators.transform(
-                    pagesFrom(end, false), page -> page.entriesBefore(end).reversed().iterator())))
+                    pagesFrom(end, false), page -> page.entriesBefore(end).iterator())))
         .takeWhile(entry -> !entry.key.isBefore(prefix));
   }
 

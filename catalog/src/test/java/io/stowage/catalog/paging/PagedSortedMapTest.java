@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -52,6 +54,35 @@ class PagedSortedMapTest {
           .isDeepEqualTo(Iterators.toArray(map.pages(), byte[].class));
       assertThat(reloaded.bytes()).isEqualTo(map.bytes());
     }
+  }
+
+  @Test
+  void pagesOfSmallEntriesReadAndChangeAsTheirStoredFormDoes() {
+    var random = new Random(2);
+    var map = new PagedSortedMap();
+    for (int i = 0; i < 5000; i++) {
+      var loader = new PagedSortedMap.Loader();
+      map.pages().forEachRemaining(loader::add);
+      PagedSortedMap stored = loader.build();
+      PageKey group = SECTION.and(random.nextInt(60));
+      assertThat(sizes(map.under(group))).isEqualTo(sizes(stored.under(group)));
+      assertThat(sizes(map.descendingUnder(group))).isEqualTo(sizes(stored.descendingUnder(group)));
+      PageKey key = group.and(random.nextInt(25));
+      byte[] value = new byte[random.nextInt(40)];
+      random.nextBytes(value);
+      for (PagedSortedMap each : List.of(map, stored)) {
+        if (i % 3 == 0) {
+          each.remove(key);
+        } else {
+          each.put(key, value);
+        }
+      }
+      assertThat(Iterators.elementsEqual(wrappedPages(map), wrappedPages(stored))).isTrue();
+    }
+  }
+
+  private static Iterator<ByteBuffer> wrappedPages(PagedSortedMap map) {
+    return Iterators.transform(map.pages(), ByteBuffer::wrap);
   }
 
   private static List<Map.Entry<Long, Integer>> sizes(Stream<PagedSortedMap.Entry> entries) {

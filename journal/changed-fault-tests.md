@@ -338,6 +338,23 @@ A model that wrote none of these changes read them, and agreed with the four ver
 Two later changes have had no second reader. `store-long-transactions-keep-table-unregrouped` held once although nobody had fixed its bug. We do not know why, so it is marked as a race and may now hold or fail.
 `DeliveredPropertyVerifier` exempts a window from totals from its check of `single`, as it does the broadcast join that such a window runs as.
 
+A model that wrote neither then read both, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `store-long-transactions-keep-table-unregrouped` | **Weaker, and acceptable.** It can no longer tell us that its bug is gone. It guarded no answer, its workload is unchanged, and a table that is never regrouped or a COMMIT that fails still fails the build. Why it held once is still unknown. |
+| `DeliveredPropertyVerifier` | **Narrower, and right.** `OperatorTreeBuilder.joinedToTotals` is an inner hash join with a whole copy of the states, so each row is handled alone. The exemption needs that copy, leaves the steps by ranges alone, and keeps the checks of order and routing. |
+
+## Two faults of the promise check
+That model also made these changes, which **have had no second reader.**
+
+| Change | Strictness |
+|---|---|
+| A night of `sessions` may get 55000 with "another run of this night has begun", as [the manual](../docs/nights.md) says. | Only if another run of that same night was under way, or had been left within two seconds or beside a fault: the rule for a key that a later sending took. Any other 55000 is a breach, and so is this one in `reruns`. Two forged records show the limits. |
+| The table of `past` is `hp`, since `heavy` has an `h`. | The same statements and choices |
+| A log that says "gone back in time" is a breach, unless the run had `amnesia` or `time travel`. | Stricter, with a forged record |
+| The fault `cordon` is new, and comes only when named. Slow workers, pauses and both kinds of rolling restart were there. | Earlier seeds keep their choices. |
+
 ## A simulated reader's patience
 `DispatchSimulationTest.noReaderGivesUpForASendersFault` failed once, and its author changed `SimulatedFleet` in 02b0cf789. A reader's 3 s had run from the start of its sender's pause, and now run from when it first misses the output.
 A model that wrote neither read the change, and ran both forms. **The test was wrong, and its replacement is right, but a little less sharp.**

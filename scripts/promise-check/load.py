@@ -76,7 +76,7 @@ class Workloads:
                     statements.append((ann, f"ALTER TABLE {made[1]} SET RETENTION '0'"))
             if isinstance(workload, Past) and self.fills_disks:
                 # A full disk may evict history, unless its retention was set by hand.
-                statements += [(ann, f"ALTER TABLE {table} SET RETENTION '1 day'") for table in ('h', 'hc')]
+                statements += [(ann, f"ALTER TABLE {table} SET RETENTION '1 day'") for table in ('hp', 'hc')]
             if isinstance(workload, Sequence):
                 self.shared.history.add('model', object=workload.name, engine=workload.engine, twin=getattr(workload, 'model_setup', [sql for sql, _ in workload.setup]))
         for client, sql in statements:

@@ -353,7 +353,7 @@ That model also made these changes, which **have had no second reader.**
 | A night of `sessions` may get 55000 with "another run of this night has begun", as [the manual](../docs/nights.md) says. | Only if another run of that same night was under way, or had been left within two seconds or beside a fault: the rule for a key that a later sending took. Any other 55000 is a breach, and so is this one in `reruns`. Two forged records show the limits. |
 | The table of `past` is `hp`, since `heavy` has an `h`. | The same statements and choices |
 | A log that says "gone back in time" is a breach, unless the run had `amnesia` or `time travel`. | Stricter, with a forged record |
-| The fault `cordon` is new, and comes only when named. Slow workers, pauses and both kinds of rolling restart were there. | Earlier seeds keep their choices. |
+| The faults `cordon` and `members in turn` are new, and come only when named. Slow workers, pauses and both kinds of rolling restart were there. | Earlier seeds keep their choices. |
 
 ## A simulated reader's patience
 `DispatchSimulationTest.noReaderGivesUpForASendersFault` failed once, and its author changed `SimulatedFleet` in 02b0cf789. A reader's 3 s had run from the start of its sender's pause, and now run from when it first misses the output.

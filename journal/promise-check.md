@@ -610,3 +610,18 @@ They ran at 550d96c9, three at a time beside a full run of the tests: 210 faults
 A model that wrote none of that code ran seeds 27101, 27104 and 27106, with 63 faults, 20,209 requests and 6,574 answers compared. Nothing was lost or wrong.
 P26 was reported once, for the deliberate 55000 of a night's run that another run had overtaken, which `verify.py` does not know yet. Seed 27102 did not start, because the workloads `heavy` and `past` both create a table `h`.
 No worker stayed paused for 20 s, no two writers met in one table's subpartitions, and no night ended stale.
+
+## Seeds 28102 to 28108
+A model that wrote none of the product's code ran them at e651e260c, after the changes to moved outputs, commits, mirrors, the audit and drivers' batches. Each ran once, on six cores of a busy machine, with `--each-fault`.
+They had 61 faults and 18,625 requests, and 5,159 answers were compared. **All four held,** and no log said that the catalog had gone back in time. The check's own two faults [had been mended](changed-fault-tests.md#two-faults-of-the-promise-check), and its three new forged records were caught.
+
+| Seed | Workloads, beside `ledger` | Faults, before the last blackout and lost disks |
+|---|---|---|
+| 28102 | `heavy`, `past`, `sessions`, `resent`, `doubles`, `dice` | A slow worker, a cordon, kills, pauses (one aimed at a COMMIT), a one-way cut, no majority |
+| 28104 | `groups`, `regroup`, `computed`, `orders`, `placement`, `keys`, `claims`, with small groups, computed copies and `-Dstowage.placement.mirrors=2` | Kills, flicker, damage, gentle restarts |
+| 28106 | `rights`, `revoked`, `intruder`, `heirs`, `moments`, `names`, `swap`, `reruns`, `resent`, `days` | Each member killed in turn, twice; lost replies, isolation, all coordinators paused, a wrong clock |
+| 28108 | `heavy`, `patched`, `pages`, `columns`, `slow`, `churn` | A slow and a paused worker, garbled blocks, a hung disk, a cut, power cuts, a rolling restart |
+
+**There was no time for the other workloads and faults,** among them Iceberg, S3, exports, `splits`, pools, takeovers, drains, backups, full disks, upgrades and TLS. No seed had a short queue.
+The check does not read `system.audit`, and no run lasted until a day of it was archived. So these runs do not test [the likely cause of the diverged member](where-the-time-goes.md#a-member-that-had-diverged). Nor does the record show whether a receiver followed a moved output.
+One night was overtaken, in seed 28102, but before its first job, which counts as an open outcome. So no real case has met the new excuse for 55000 yet.

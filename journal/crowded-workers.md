@@ -31,6 +31,9 @@ The scheduler took a worker's first message to have started, and a late task on 
 Now every task of such a message may be recalled, and its worker refuses those that have started. One that has is hedged once other jobs have cost it half as much again as a repeat would take.
 A lagging worker's task was not hedged once its expected time was nearly over, so it is now taken to need half of that time at least. These three have been tested only in `UnevenFleetTest`.
 
+At first any delay by other jobs counted. On a machine with five times as many threads running as cores, `BenchmarkWorkloadsTest` and `SlowNetworkTest` then each saw one task repeated without a fault. Their logs were not kept, so that this rule did it is inferred.
+Such a hedge now needs a delay of 5 s. The waits on 493 machines that it is meant for were 8 to 75 s.
+
 ## A thousand stand-ins
 Thirty of them had a quarter of the speed, and each had eight tasks of half a second in a scan. Equal workers took 4.1 to 4.3 s for it, and the others can at best take 4.5.
 They took 5.1 and 5.3 s, since some had ten tasks. The planner's guess at a task's time was far too low, so one task less seemed too small a gain for a chain of moves. With gains measured in tasks it took **4.7 s**.

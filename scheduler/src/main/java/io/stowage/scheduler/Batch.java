@@ -29,6 +29,9 @@ public final class Batch<T> {
   /** Fewer tasks of other jobs for each core may be the noise of heartbeats. */
   private static final double FEWEST_OTHER_JOBS = 0.75;
 
+  /** Taking turns for less than this is ordinary sharing, and no reason to repeat work. */
+  private static final long USUAL_CROWDING = Duration.ofSeconds(5).toNanos();
+
   final WorkerAgenda<T> agenda;
   final StageNode<T> stage;
   final int part;
@@ -140,9 +143,9 @@ public final class Batch<T> {
     return otherJobs > 0;
   }
 
-  /** About how long other jobs have had their turns in its place, if that still goes on. */
+  /** About how long other jobs have had their turns in its place, if that is long and goes on. */
   double crowdedTime() {
-    return isCrowded() ? crowdedTime : 0;
+    return isCrowded() && crowdedTime > USUAL_CROWDING ? crowdedTime : 0;
   }
 
   boolean isWaiting() {

@@ -217,3 +217,23 @@ There is no gain: in so short a night the compilers take what the rest saves. Th
 | MB a job | 110; 174; 136 | 195; 195; 195 | |
 
 Ratios under 1 show that the workers were still warming up, which flatters both builds. More bytes move, probably because busy workers no longer code harder on free links.
+
+## With higher thresholds for the compiler, keys first and the long tail of kernels
+Timed alternately on one quiet machine of 32 cores. Every answer was right.
+
+| `night-1` | 04b6a0b5 | 1cf09fcb1 | Goal |
+|---|---|---|---|
+| Jobs an hour | 224,497; 249,380; 244,084 | 285,631; 283,684; 275,678 | |
+| Over DuckDB on Parquet | 0.81; 0.82; 0.84 | 1.00; 1.00; 0.95 | 2 |
+| Processor ms a job | 395; 359; 367 | 299; 302; 306 | half |
+| MB a job | 3.77 | 4.16 | at most 5% more |
+
+| `tpcds` | 04b6a0b5 | ecdc44b25 | Goal |
+|---|---|---|---|
+| Jobs an hour | 93,484; 99,457; 103,140 | 133,442; 138,908; 159,080 | |
+| Over DuckDB on Parquet | 0.69; 0.64; 0.58 | 0.82; 0.84; 0.92 | 1.5 |
+| Over DuckDB on its own tables | 0.35; 0.33; 0.34 | 0.46; 0.51; 0.57 | 1 |
+| Processor ms a job | 981; 921; 902 | 565; 623; 515 | |
+| MB a job | 3.42; 3.42; 3.48 | 2.55; 2.97; 2.51 | |
+
+By the medians the night does 1.16 times the jobs on 0.82 of the processor time, and TPC-DS 1.40 times on 0.61. `capped-links` did not run, since that machine lacked nftables.

@@ -346,7 +346,7 @@ A model that wrote neither then read both, and ran nothing.
 | `DeliveredPropertyVerifier` | **Narrower, and right.** `OperatorTreeBuilder.joinedToTotals` is an inner hash join with a whole copy of the states, so each row is handled alone. The exemption needs that copy, leaves the steps by ranges alone, and keeps the checks of order and routing. |
 
 ## Two faults of the promise check
-That model also made these changes, which **have had no second reader.**
+That model also made these changes, which [another has since read](#four-later-changes).
 
 | Change | Strictness |
 |---|---|
@@ -370,3 +370,15 @@ A worker does not do that: `SenderCalls` counts from each call's own first sendi
 
 So the build still catches each. **Both forms are more patient than a worker** in one case: they wait 3 s for a crashed sender, while a worker that has had no news waits only for as long as its message had run before that call.
 The test therefore does not show that a new reader outlasts a crash. Such a reader fails and is sent again, which the other tests of that class cover.
+
+## Four later changes
+A model that wrote none of them read them at ac64abc91, and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| The promise check's excuse for 55000 (977cc6405) | **Right, and narrow.** It needs the form, the catalog's words and a rival run of that night, and the rows are judged as before. It does not ask which run began later, so it would excuse both. The manual says that a new run cancels the earlier one's jobs, but names neither the code nor the message. |
+| Its table `hp`, its new faults and its search of the logs (977cc6405, fc5239d87) | **Right, and stricter.** The renaming is complete, and the default faults are the same. A run with `amnesia` or `time travel` is spared the search altogether. |
+| Its form `isolation` | **Unchanged since e9438c28d,** although REPEATABLE READ is now accepted. It still demands 0A000 or two equal counts, so it would pass if that level were refused again. |
+| `LinkPressureTest` (3233ba2ae) | **Right, and as strict.** The limit was lowered on purpose, from 80 to 56% unless the link is saturated, so the case moved from 0.7 to 0.5. A new test holds 0.7 to both outcomes. It is no fault test, and does not show that the new limit is better. |
+| `AuditTest.aReadIsRecordedBeforeItsFirstRowAndWithoutAnotherCommand` (36ee897fe) | **Right, but wider than needed.** Third copies are reported in the background, and the read must still take exactly one command. The filter hides all eleven kinds of `ReplicaCatalogCommand`, where `AddReplicas` would do. None of them writes an audit record of a read. |
+| `LedgerLoadTest`, on a ledger without a schema (fed4331af) | **Right, and stricter.** The old test asserted the bug, by which two users each loaded every file. The new one changes the search path between the loads. A temporary table's ledger still goes by the search path, and this class has no test of that. |

@@ -3,7 +3,6 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CopyOnWriteArrayList;
 import com.google.common.base.Splitter;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
@@ -16,6 +15,7 @@ import io.stowage.model.access.BuiltInUsers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -80,7 +80,8 @@ class AuditTest extends InMemoryClusterTestBase {
     cluster.first().interceptor =
         (request, call) -> {
           // The third copies of the table may be reported at any time.
-          if (request instanceof CatalogCommand<?> && !(request instanceof ReplicaCatalogCommand)) {
+          if (request instanceof CatalogCommand<?>
+              && !(request instanceof ReplicaCatalogCommand.AddReplicas)) {
             commands.add(request);
           }
           return call.get();

@@ -69,6 +69,7 @@ final class JobApiAgreesWithSqlTest {
     CREATE TABLE c CLONE a
     CREATE LOCATION lake '@' WITH (catalog 'jdbc', catalog_uri 'jdbc:sqlite:@/lake.db')
     COPY a TO '@/a.parquet'
+    COPY c FROM '@/a.parquet' (FORMAT parquet)
     CREATE TABLE lake.n.t AS SELECT * FROM read_parquet('@/a.parquet')
     INSERT INTO lake.n.t TABLE a
     CREATE TABLE from_lake AS SELECT * FROM lake.n.t

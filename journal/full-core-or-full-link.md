@@ -48,3 +48,10 @@ These runs, of 60 jobs on eight workers at 12 Mbit/s, used the geometric mean wi
 | 125 to 145 | 3,221 | 3,259 |
 
 The first pair led to the replay, and to letting one slow direction decide for both.
+
+## Spending less of a busy core lost on capped links
+With the lower shares of 3233ba2ae, and all else that came with them, `capped-links` did 6,630, 6,681 and 6,728 jobs an hour at 9b6177a85, against 7,999, 7,695 and 8,158 at 04b6a0b5, timed alternately.
+Copies took 486 to 516 MB against 365 to 407, and two runs repeated 20 and 43 tasks where the older build repeated none.
+The shares are back at their former values. That this was the cause is inferred, and the result has not been timed.
+
+`SlowNetworkTest` twice failed for repeated tasks as well. A task that needs a full link is now hedged only if it has stalled or its worker is silent, since its repeat needs that link too.

@@ -61,17 +61,17 @@ final class Hedger<T> {
     if (!batch.stage.isMostlyDone() || batch.size() == 0) {
       return 0;
     }
+    // A repeat would fetch its input again, over links that are full already.
+    if (!batch.isStalled() && facts.isLimitedByLink(batch.first(), agenda.worker)) {
+      return 0;
+    }
     double planned = agenda.plannedTimeThrough(batch);
     double typical = planned * Math.min(1, agenda.condition.speed());
     if (batch.doubtfulTime() > GRACE + TIMES_EXPECTED * typical) {
       return Math.max(batch.doubtfulTime() - typical, planned - (double) agenda.served(now));
     }
     // Most others have had their input, so a lagging worker that still waits is itself to blame.
-    boolean isExcused =
-        batch.isWaiting()
-            && (!agenda.condition.isLagging()
-                || facts.isLimitedByLink(batch.first(), agenda.worker));
-    if (isExcused) {
+    if (batch.isWaiting() && !agenda.condition.isLagging()) {
       return 0;
     }
     double left = planned - (double) agenda.served(now);

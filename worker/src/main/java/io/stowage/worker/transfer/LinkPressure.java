@@ -19,10 +19,6 @@ import java.util.function.Supplier;
 public final class LinkPressure {
   private static final double MOSTLY_IDLE = 0.55;
   private static final double PARTLY_IDLE = 0.8;
-
-  /** Of those shares, so much applies while the link is the limit only now and then. */
-  private static final double UNLESS_SATURATED = 0.7;
-
   private static final double MOSTLY_WAITING = 0.5;
 
   private final TransferScheduler transfers;
@@ -64,11 +60,11 @@ public final class LinkPressure {
   }
 
   public boolean coresAreMostlyIdle() {
-    return usedShare() < affordable(MOSTLY_IDLE);
+    return usedShare() < MOSTLY_IDLE;
   }
 
   public boolean coresAreIdle() {
-    return usedShare() < affordable(PARTLY_IDLE);
+    return usedShare() < PARTLY_IDLE;
   }
 
   /** The level for files that this worker writes and copies. */
@@ -78,7 +74,7 @@ public final class LinkPressure {
 
   /** Whether the link or a disk is the limit. */
   public boolean bytesAreScarce() {
-    return isLimit() || (disksAreTheLimit() && coresAreIdle());
+    return isLimit() || (diskWaitShare.getAsDouble() > MOSTLY_WAITING && coresAreIdle());
   }
 
   /** The level for rows that go to a worker whose link is in this state; empty if both are free. */
@@ -107,15 +103,6 @@ public final class LinkPressure {
     double share = codingShare.advance(System.nanoTime(), (double) coders / cores);
     coders += more;
     return share;
-  }
-
-  /** Tasks queue long before a core is full, which only a link that is fuller still makes good. */
-  private double affordable(double share) {
-    return transfers.load().isSaturated() || disksAreTheLimit() ? share : UNLESS_SATURATED * share;
-  }
-
-  private boolean disksAreTheLimit() {
-    return diskWaitShare.getAsDouble() > MOSTLY_WAITING;
   }
 
   private double usedShare() {

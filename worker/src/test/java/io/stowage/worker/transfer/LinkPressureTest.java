@@ -32,22 +32,6 @@ class LinkPressureTest {
     assertThat(pressure(0.2, 0.8).codingLevel()).isEqualTo(CodingLevel.PREDICTED);
     assertThat(pressure(1, 0.8).codingLevel()).isEqualTo(CodingLevel.STANDARD);
     assertThat(pressure(0.2, 0).levelFor(LinkState.FREE)).isEmpty();
-    assertThat(pressure(0.5, 0).levelFor(LinkState.LIMIT)).contains(CodingLevel.ENTROPY);
-  }
-
-  @Test
-  void aSaturatedLinkIsWorthMoreOfTheCores() {
-    AtomicLong clock = new AtomicLong();
-    var transfers = new TransferScheduler(1 << 20, clock::get);
-    var pressure = new LinkPressure(transfers, () -> 0.7, () -> 0, () -> 0, 1);
-    assertThat(pressure.levelFor(LinkState.LIMIT)).contains(CodingLevel.STANDARD);
-
-    var rank = transfers.rank(TransferPriority.FOREGROUND, LinkUser.REPAIR, 1L << 30);
-    var _ =
-        transfers.download(
-            new TransferScheduler.Request(rank, new WorkerId("a"), 1 << 20, 1L << 30),
-            CompletableFuture<Void>::new);
-    clock.set(TimeUnit.SECONDS.toNanos(10));
-    assertThat(pressure.levelFor(LinkState.LIMIT)).contains(CodingLevel.ENTROPY);
+    assertThat(pressure(0.7, 0).levelFor(LinkState.LIMIT)).contains(CodingLevel.ENTROPY);
   }
 }

@@ -32,7 +32,7 @@ Now every task of such a message may be recalled, and its worker refuses those t
 A lagging worker's task was not hedged once its expected time was nearly over, so it is now taken to need half of that time at least. These three have been tested only in `UnevenFleetTest`.
 
 At first any delay by other jobs counted. On a machine with five times as many threads running as cores, `BenchmarkWorkloadsTest` and `SlowNetworkTest` then each saw one task repeated without a fault. Their logs were not kept, so that this rule did it is inferred.
-Such a hedge now needs a delay of 5 s. The waits on 493 machines that it is meant for were 8 to 75 s.
+Such a hedge now needs a delay of 5 s. So does the recall of a worker's first tasks if they fetch an exchange: on links of 2 Mbit/s recalls threw away up to 6% of all bytes. The waits on 493 machines that it is meant for were 8 to 75 s.
 
 ## A thousand stand-ins
 Thirty of them had a quarter of the speed, and each had eight tasks of half a second in a scan. Equal workers took 4.1 to 4.3 s for it, and the others can at best take 4.5.

@@ -173,7 +173,7 @@ final class Balancer<T> {
     List<Decision<T>> recalls = new ArrayList<>();
     for (Batch<T> batch : late.batches.reversed()) {
       if (limit > 0
-          && batch.size() > late.startedTasksOf(batch)
+          && batch.size() > keptTasksOf(batch)
           && now >= batch.notRecalledBefore
           && now - batch.startedAt >= LEAST_GAIN_OF_RECALL
           && batch.awaited.isEmpty()
@@ -195,7 +195,7 @@ final class Balancer<T> {
 
   private Map<WorkerAgenda<T>, List<T>> offersOf(Batch<T> batch, double limit, long now) {
     WorkerAgenda<T> owner = batch.agenda;
-    int unstarted = batch.size() - owner.startedTasksOf(batch);
+    int unstarted = batch.size() - keptTasksOf(batch);
     Map<WorkerAgenda<T>, List<T>> offers = new LinkedHashMap<>();
     batch.nodes.reversed().stream()
         .limit(Math.min(unstarted, MOST_TASKS_SEARCHED * owner.cores()))
@@ -212,6 +212,19 @@ final class Balancer<T> {
               }
             });
     return offers;
+  }
+
+  /**
+   * A worker's first tasks have started, unless other jobs crowd it. Those that fetch their input
+   * stay even then, until that has lasted long, since a recall wastes what they have fetched.
+   */
+  private int keptTasksOf(Batch<T> batch) {
+    if (batch.agenda.batches.getFirst() != batch || batch.size() == 0) {
+      return 0;
+    }
+    boolean mayLeave =
+        batch.isCrowded() && (batch.crowdedTime() > 0 || facts.inputsOf(batch.first()).isEmpty());
+    return mayLeave ? 0 : batch.agenda.cores();
   }
 
   private boolean isAvailable(WorkerAgenda<T> helper) {

@@ -83,11 +83,6 @@ final class WorkerAgenda<T> {
     return batches.stream().mapToDouble(it -> Math.min(1, (double) it.size() / cores())).sum();
   }
 
-  /** How many of a batch's tasks have surely started. */
-  int startedTasksOf(Batch<T> batch) {
-    return batches.getFirst() == batch && !batch.isCrowded() ? cores() : 0;
-  }
-
   boolean isIdle() {
     return batches.isEmpty() && !hasUnsentTasks();
   }

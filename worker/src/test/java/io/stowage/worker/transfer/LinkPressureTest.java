@@ -3,12 +3,7 @@ package io.stowage.worker.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.codec.CodingLevel;
-import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.LinkState;
-import io.stowage.protocol.link.TransferPriority;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class LinkPressureTest {

@@ -237,3 +237,5 @@ Timed alternately on one quiet machine of 32 cores. Every answer was right.
 | MB a job | 3.42; 3.42; 3.48 | 2.55; 2.97; 2.51 | |
 
 By the medians the night does 1.16 times the jobs on 0.82 of the processor time, and TPC-DS 1.40 times on 0.61. `capped-links` did not run, since that machine lacked nftables.
+
+`night-10` did 52,902, 52,337 and 54,091 jobs an hour at ada8991ac, against 38,198, 42,455 and 43,222, on 0.73 of the processor time. With nftables installed, [`capped-links` was 16% slower](full-core-or-full-link.md#spending-less-of-a-busy-core-lost-on-capped-links) than 04b6a0b5.

@@ -56,6 +56,24 @@ At 200 ms a call that is 0.5 MB/s, which is what those copies got. The backlog t
 A window now counts the time on the wire, and at most 25 ms of the rest. So nothing changes where peers are prompt. In `TransferSchedulerTest` the link stays full, with a short queue, for any time that peers take.
 Peers for which only third copies waited also took shares of the window, which they could not use while a job had a backlog. They no longer do.
 
+### A stalled request is not using the link
+On 493 machines, one receiver of a small job often waited 10 to 19 s for a few megabytes. All the jobs on such a receiver went on in the same second, whenever they had begun: ten on one worker, after 8 to 16 s.
+Its core was half idle. So its window stood still, full of a large job's requests to a few slow senders. A request that was too large also held up those behind it when its own peer had no share left.
+
+When a queue has started nothing for 250 ms, or twice its requests' usual time, a transfer with nothing in flight may now send one request beyond the window.
+A request is stalled once it is 500 ms old and a later one has been answered four times as fast for each byte. It then counts only against its own transfer's share of that peer.
+
+`StalledRequestsTest` simulates one receiver. A small job reads 2 MB at 100 Mbit/s, while 2 to 49 senders hold each of a large job's requests for 15 s. On its link of 2 Mbit/s nobody holds any.
+
+| | The small job, s | Most KB on the slow link, with requests of 32; 64; 128; 256 KB |
+|---|---|---|
+| Before | 13 to 28 | 196; 196; 256; 512 |
+| A probe after a fixed 250 ms, and any request timed as 32 KB at least | 0.2 to 0.8 | 416; 384; 640; 1,284 |
+| **The wait follows the usual time, and 8 KB at least** | **0.2 to 0.8** | **192; 196; 256; 512** |
+
+Letting requests expire by age alone was not built: a link that has just become slow would be given another window each time. Nor was a free request for every job, since a slow link would then carry one for each.
+A sender's coding turns already go to small exchanges first. Nothing orders the answers on a sender's full link, so a small job that needs that very sender still gets only one connection's share of it.
+
 ### Small exchanges
 The first call to a sender may have to wait while the sender partitions its rows, so its delay says nothing about the link, and it
 does not wait for the window. Its answer carries the blocks if they are few, which saves small jobs a round trip. At first each

@@ -45,6 +45,10 @@ final class CongestionWindow {
     return bytes;
   }
 
+  long largest() {
+    return largest;
+  }
+
   void shrinkTo(long most) {
     bytes = Math.min(bytes, Math.max(most, SMALLEST_BYTES));
   }

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  * The requests of one direction, waiting or in flight. Those in flight must fit the {@link
  * CongestionWindow}, and the peers that have requests share it equally. Those for which only
  * background requests wait take nothing from the foreground. Not safe for several threads.
+ *
+ * <p>No transfer waits long behind another's requests that are not using the link. When the queue
+ * has stood still, a transfer that has nothing in flight may send one request as a probe. A quick
+ * answer shows the others to be {@linkplain RequestsInFlight stalled}, which frees their room.
  */
 final class TransferRequestQueue {
   private static final int FEWEST_IN_FLIGHT = 2;
@@ -25,14 +30,14 @@ final class TransferRequestQueue {
   private final CongestionWindow window;
   private final FairLinkQueue<Entry> foreground = new FairLinkQueue<>(SOONEST_DUE_FIRST);
   private final FairLinkQueue<Entry> background = new FairLinkQueue<>(SOONEST_DUE_FIRST);
-  private final Map<WorkerId, Long> bytesByPeer = new HashMap<>();
+  private final RequestsInFlight inFlight;
   private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
   private final Map<WorkerId, Integer> foregroundByPeer = new HashMap<>();
   private final WireDelay wire;
+  private final LongSupplier nanoClock;
   private long arrivals;
-  private long bytesInFlight;
+  private long lastStartAt;
   private long bytesDelivered;
-  private int requestsInFlight;
   private long foregroundBacklog;
 
   /** A request's place in the queue. */
@@ -40,7 +45,7 @@ final class TransferRequestQueue {
     final Request request;
     private final long arrival = arrivals++;
     private boolean isWaiting = true;
-    private boolean inFlight;
+    private RequestsInFlight.@Nullable Flight flight;
     private long deliveredBefore;
 
     /** Completed when the request may start. */
@@ -52,12 +57,16 @@ final class TransferRequestQueue {
 
     /** Counts it as in flight, whether or not there is room. */
     void start() {
+      start(false);
+    }
+
+    private void start(boolean isProbe) {
       if (isWaiting) {
         isWaiting = false;
         queue().start(request.rank().user(), this, request.bytes());
-        inFlight = true;
+        lastStartAt = nanoClock.getAsLong();
+        flight = inFlight.add(request, lastStartAt, isProbe);
         deliveredBefore = bytesDelivered;
-        count(1);
       }
     }
 
@@ -65,8 +74,12 @@ final class TransferRequestQueue {
       boolean wasFull = Math.max(foregroundBacklog, request.bytesLeft()) > window.bytes();
       window.observe(request.bytes(), delayNanos, wasFull);
       bytesDelivered += request.bytes();
+      if (flight != null) {
+        inFlight.noteAnswer(flight, nanoClock.getAsLong());
+      }
+      land();
       return new LinkSpeedMeter.Delivery(
-          bytesDelivered - deliveredBefore, bytesInFlight - request.bytes(), delayNanos);
+          bytesDelivered - deliveredBefore, inFlight.movingBytes(), delayNanos);
     }
 
     WireDelay wire() {
@@ -78,24 +91,26 @@ final class TransferRequestQueue {
       isWaiting = false;
       queue().remove(request.rank().user(), this);
       countPeer(request, -1);
-      if (inFlight) {
-        count(-1);
-      }
+      land();
     }
 
     private FairLinkQueue<Entry> queue() {
       return request.isForeground() ? foreground : background;
     }
 
-    private void count(int sign) {
-      requestsInFlight += sign;
-      bytesInFlight += sign * request.bytes();
-      bytesByPeer.merge(request.peer(), sign * request.bytes(), Long::sum);
+    private void land() {
+      if (flight != null) {
+        inFlight.remove(flight);
+        flight = null;
+      }
     }
   }
 
-  TransferRequestQueue(CongestionWindow window, WireDelay wire) {
-    this.wire = wire;
+  TransferRequestQueue(CongestionWindow window, LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    this.lastStartAt = nanoClock.getAsLong();
+    this.wire = new WireDelay(lastStartAt);
+    this.inFlight = new RequestsInFlight(window.largest());
     this.window = window;
   }
 
@@ -116,6 +131,10 @@ final class TransferRequestQueue {
     return requestsByPeer.isEmpty();
   }
 
+  boolean hasForeground() {
+    return !foregroundByPeer.isEmpty();
+  }
+
   Entry add(Request request) {
     Entry entry = new Entry(request);
     entry.queue().add(request.rank().user(), entry);
@@ -130,15 +149,23 @@ final class TransferRequestQueue {
    */
   Optional<Entry> startNext(boolean backgroundToo, long leastRoom) {
     long room = Math.max(window.bytes(), leastRoom);
-    Predicate<Entry> isNext =
-        entry -> !hasRoomFor(entry.request, room) || isBelowItsShare(entry.request, room);
+    Predicate<Entry> isNext = entry -> isBelowItsShare(entry.request, room);
     Optional<Entry> next =
         foreground
             .first(isNext)
             .or(() -> backgroundToo ? background.first(isNext) : Optional.empty())
             .filter(entry -> hasRoomFor(entry.request, room));
     next.ifPresent(Entry::start);
-    return next;
+    return next.or(this::startProbe);
+  }
+
+  private Optional<Entry> startProbe() {
+    if (!inFlight.isLongStill(nanoClock.getAsLong() - lastStartAt)) {
+      return Optional.empty();
+    }
+    Optional<Entry> probe = foreground.first(entry -> !inFlight.hasAnyOf(entry.request.rank()));
+    probe.ifPresent(entry -> entry.start(true));
+    return probe;
   }
 
   private void countPeer(Request request, int more) {
@@ -154,11 +181,12 @@ final class TransferRequestQueue {
 
   private boolean isBelowItsShare(Request request, long room) {
     int peers = (request.isForeground() ? foregroundByPeer : requestsByPeer).size();
-    return bytesByPeer.getOrDefault(request.peer(), 0L) < room / Math.max(2, peers);
+    return inFlight.bytesAheadOf(request) < room / Math.max(2, peers);
   }
 
   private boolean hasRoomFor(Request request, long room) {
-    return requestsInFlight < FEWEST_IN_FLIGHT
-        || (requestsInFlight < MOST_IN_FLIGHT && bytesInFlight + request.bytes() <= room);
+    int requests = inFlight.movingRequests();
+    return requests < FEWEST_IN_FLIGHT
+        || (requests < MOST_IN_FLIGHT && inFlight.movingBytes() + request.bytes() <= room);
   }
 }

@@ -55,6 +55,7 @@ public final class TransferScheduler {
   private final TransferRequestQueue uploads;
   private final LinkSpeedMeter speed = new LinkSpeedMeter();
   private long unscheduledBytes;
+  private boolean willLookAgain;
 
   private final DecayingAverage pressure;
 
@@ -81,13 +82,9 @@ public final class TransferScheduler {
     long largestWindow = (long) DOWNLOADS_PER_WINDOW * largestRequest;
     this.largestRequest = largestRequest;
     this.nanoClock = nanoClock;
-    this.downloads = newQueue(largestWindow, nanoClock.getAsLong());
-    this.uploads = newQueue(largestWindow, nanoClock.getAsLong());
+    this.downloads = new TransferRequestQueue(new CongestionWindow(largestWindow), nanoClock);
+    this.uploads = new TransferRequestQueue(new CongestionWindow(largestWindow), nanoClock);
     this.pressure = new DecayingAverage(PRESSURE_MEMORY, nanoClock.getAsLong());
-  }
-
-  private static TransferRequestQueue newQueue(long largestWindow, long now) {
-    return new TransferRequestQueue(new CongestionWindow(largestWindow), new WireDelay(now));
   }
 
   /** The rank of a transfer of about so many bytes that starts now. */
@@ -236,6 +233,25 @@ public final class TransferScheduler {
     for (var next = startNext(); next.isPresent(); next = startNext()) {
       next.get().turn.complete(true);
     }
+    lookAgainSoon();
+  }
+
+  /** A queue whose requests have all stalled has no event at which to send a probe. */
+  private synchronized void lookAgainSoon() {
+    if (willLookAgain || !(downloads.hasForeground() || uploads.hasForeground())) {
+      return;
+    }
+    willLookAgain = true;
+    var _ =
+        new CompletableFuture<Boolean>()
+            .completeOnTimeout(
+                true, CongestionWindow.TARGET_DELAY.toMillis(), TimeUnit.MILLISECONDS)
+            .thenRunAsync(
+                () -> {
+                  update(() -> willLookAgain = false);
+                  startWaiting();
+                },
+                Thread::startVirtualThread);
   }
 
   private synchronized Optional<TransferRequestQueue.Entry> startNext() {

@@ -94,7 +94,7 @@ class TransferSchedulerTest {
 
   @Test
   void waitingThirdCopiesTakeNoShareOfTheWindowFromAJob() {
-    var queue = new TransferRequestQueue(new CongestionWindow(32 * MB), new WireDelay(0));
+    var queue = new TransferRequestQueue(new CongestionWindow(32 * MB), clock::get);
     for (int i = 0; i < 10; i++) {
       for (TransferPriority priority : TransferPriority.values()) {
         WorkerId peer = priority == TransferPriority.FOREGROUND ? A : new WorkerId("peer" + i);
@@ -121,11 +121,13 @@ class TransferSchedulerTest {
 
   @Test
   void aSmallTransferOvertakesALargeOneUntilThatIsDue() throws InterruptedException {
-    List<Started> filling = fillWindow();
-    submit("large", TransferPriority.FOREGROUND, new WorkerId("c"), 100 * MB);
+    var large = scheduler.rank(TransferPriority.FOREGROUND, user, 100 * MB);
     clock.set(TimeUnit.SECONDS.toNanos(1));
-    submit("early", TransferPriority.FOREGROUND, new WorkerId("d"), MB);
+    var early = scheduler.rank(TransferPriority.FOREGROUND, user, MB);
     clock.set(TimeUnit.SECONDS.toNanos(11));
+    List<Started> filling = fillWindow();
+    submit("large", large, new WorkerId("c"), 100 * MB);
+    submit("early", early, new WorkerId("d"), MB);
     submit("late", TransferPriority.FOREGROUND, new WorkerId("e"), MB);
 
     List<String> order = new ArrayList<>();
@@ -134,6 +136,15 @@ class TransferSchedulerTest {
       order.add(started.take().name());
     }
     assertThat(order).containsExactly("early", "large", "late");
+  }
+
+  @Test
+  void aQueueThatStandsStillSendsAProbeWithoutAnyEvent() throws InterruptedException {
+    fillWindow();
+    submit("small", TransferPriority.FOREGROUND, new WorkerId("c"), 2 * MB);
+    clock.set(TimeUnit.SECONDS.toNanos(1));
+
+    assertThat(started.take().name()).isEqualTo("small");
   }
 
   @Test
@@ -221,21 +232,20 @@ class TransferSchedulerTest {
 
   /** The first request, of one megabyte, of a download or of a background upload. */
   private void submit(String name, TransferPriority priority, WorkerId peer, long bytes) {
+    submit(name, scheduler.rank(priority, user, bytes), peer, bytes);
+  }
+
+  private void submit(String name, TransferScheduler.Rank rank, WorkerId peer, long bytes) {
     Supplier<CompletableFuture<Void>> call =
         () -> {
           CompletableFuture<Void> answer = new CompletableFuture<>();
           started.add(new Started(name, answer));
           return answer;
         };
+    var request = new TransferScheduler.Request(rank, peer, MB, bytes);
     var _ =
-        priority == TransferPriority.FOREGROUND
-            ? scheduler.download(
-                new TransferScheduler.Request(
-                    scheduler.rank(priority, user, bytes), peer, MB, bytes),
-                call)
-            : scheduler.upload(
-                new TransferScheduler.Request(
-                    scheduler.rank(priority, user, bytes), peer, MB, bytes),
-                call);
+        request.isForeground()
+            ? scheduler.download(request, call)
+            : scheduler.upload(request, call);
   }
 }

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.SortedSet;
@@ -32,7 +33,8 @@ import java.util.stream.Collectors;
  * Finds the third copies that the catalog has not heard of, for tasks whose files seem to have no
  * common holder. A file is published on whichever two workers had it first, so three new files of
  * one slice may be listed on A and B, on B and C, and on A and C. Their writers know better, and
- * answer as soon as the copies have arrived. See journal/fresh-files.md.
+ * answer as soon as the copies have arrived. A deletion vector is written only to the listed holders
+ * of its file, so one that such a task lacks is sent after it. See journal/fresh-files.md.
  */
 public final class CopiesUnderWay {
   private static final Duration PATIENCE = Duration.ofSeconds(3);
@@ -40,6 +42,7 @@ public final class CopiesUnderWay {
   private final AttemptDataTracker data;
   private final AttemptExecution execution;
   private final Set<FileId> asked = new HashSet<>();
+  private final Set<FileReplica> sent = new HashSet<>();
 
   private record Writer(WorkerId worker, long attempt) {}
 
@@ -48,8 +51,12 @@ public final class CopiesUnderWay {
     this.execution = execution;
   }
 
-  /** Returns whether any of their files has gained a holder. None is asked about twice. */
+  /** Returns whether any of their files has gained a holder. Nothing is tried twice. */
   public boolean awaitFor(List<TaskAssignment> tasks) {
+    return askWriters(tasks) || sendVectors(tasks);
+  }
+
+  private boolean askWriters(List<TaskAssignment> tasks) {
     Map<FileId, DataFile> lacking = new LinkedHashMap<>();
     tasks.stream()
         .filter(this::maySoonHaveAHolder)
@@ -67,6 +74,59 @@ public final class CopiesUnderWay {
                     execution
                         .awaitCopies(writer.worker(), writer.attempt(), List.copyOf(ids))
                         .thenCompose(copied -> confirm(copied, lacking, prompt, found))));
+    return addInTime(answers, found);
+  }
+
+  private boolean sendVectors(List<TaskAssignment> tasks) {
+    Queue<FileReplica> found = new ConcurrentLinkedQueue<>();
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    for (TaskAssignment task : tasks) {
+      lackingOnlyVectors(task)
+          .ifPresent(to -> filesOf(task).forEach(file -> answers.add(send(file, to, found))));
+    }
+    return addInTime(answers, found);
+  }
+
+  /** A worker that could run the task if it had the deletion vectors of its files. */
+  private Optional<WorkerId> lackingOnlyVectors(TaskAssignment task) {
+    Collection<AssignedInput> inputs = task.inputs().values();
+    return filesOf(task).stream()
+        .map(data::holdersOf)
+        .flatMap(List::stream)
+        .distinct()
+        .filter(this::isPrompt)
+        .filter(worker -> inputs.stream().allMatch(input -> hasBesidesVectors(worker, input)))
+        .findFirst();
+  }
+
+  private boolean hasBesidesVectors(WorkerId worker, AssignedInput input) {
+    return input instanceof AssignedInput.Files read
+        ? read.files().stream()
+            .allMatch(file -> data.holds(worker, file.withDeletionVector(Optional.empty())))
+        : input.isReadableOn(worker, data);
+  }
+
+  private CompletableFuture<Void> send(DataFile file, WorkerId to, Queue<FileReplica> found) {
+    var replica = new FileReplica(file.id(), to);
+    List<WorkerId> holders = data.holdersOf(file);
+    if (holders.contains(to)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return holders.stream()
+        .filter(from -> data.holds(from, file) && isPrompt(from))
+        .findFirst()
+        .filter(_ -> sent.add(replica))
+        .map(from -> execution.copy(file.forCopying().heldBy(List.of()), from, to))
+        .orElseGet(() -> CompletableFuture.completedFuture(false))
+        .thenAccept(
+            copied -> {
+              if (copied) {
+                found.add(replica);
+              }
+            });
+  }
+
+  private boolean addInTime(List<CompletableFuture<Void>> answers, Queue<FileReplica> found) {
     var _ =
         FutureCombinators.allOf(answers)
             .handle((_, _) -> true)

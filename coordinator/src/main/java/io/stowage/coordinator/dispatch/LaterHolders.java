@@ -50,6 +50,12 @@ public final class LaterHolders {
     unlisted.put(file, holder);
   }
 
+  /** The replicas that were added, each of which has been read or made during the attempt. */
+  public Stream<AttemptDataTracker.FileReplica> unlisted() {
+    return unlisted.entries().stream()
+        .map(each -> new AttemptDataTracker.FileReplica(each.getKey(), each.getValue()));
+  }
+
   /** Asks again. Returns whether the answer has changed. */
   public boolean refresh() {
     Map<FileId, List<WorkerId>> before = moved;

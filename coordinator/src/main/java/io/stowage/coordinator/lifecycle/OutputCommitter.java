@@ -67,6 +67,7 @@ record OutputCommitter(
   }
 
   AttemptOutcome publish(TableChange written, Optional<StatementRows.InMemory> answer) {
+    context.replicaReporter().reportUnlisted(attemptContext);
     TableChange change = awaitReplicas(written);
     RetryBackoff deferrals = newDeferrals();
     Set<Long> awaited = new HashSet<>();

@@ -51,6 +51,16 @@ final class ReplicaReporter implements AutoCloseable {
   }
 
   /**
+   * Reports at once the unlisted replicas that an attempt has relied on. It may have written a
+   * deletion vector beside one, and a file is listed as readable only where both are.
+   */
+  void reportUnlisted(AttemptContext attemptContext) {
+    tell(
+        byWorker(attemptContext.unlistedReplicas().stream(), attemptContext),
+        ReplicaCatalogCommand.AddReplicas::new);
+  }
+
+  /**
    * Reports the further replicas of these published files once the copies in flight have finished.
    */
   void awaitLateCopies(AttemptContext attemptContext, List<DataFile> published) {
@@ -193,8 +203,8 @@ final class ReplicaReporter implements AutoCloseable {
       while (true) {
         List<Report> reports = new ArrayList<>(List.of(waiting.take()));
         waiting.drainTo(reports, MOST_IN_ONE_ENTRY - 1);
-        tell(reports, Report::added, ReplicaCatalogCommand.AddReplicas::new);
-        tell(reports, Report::damaged, ReplicaCatalogCommand.DropDamagedReplicas::new);
+        tell(partsOf(reports, Report::added), ReplicaCatalogCommand.AddReplicas::new);
+        tell(partsOf(reports, Report::damaged), ReplicaCatalogCommand.DropDamagedReplicas::new);
         Thread.sleep(reports.size() < MOST_IN_ONE_ENTRY ? PAUSE : Duration.ZERO);
       }
     } catch (InterruptedException _) {
@@ -202,11 +212,13 @@ final class ReplicaReporter implements AutoCloseable {
     }
   }
 
+  private static List<ReplicaReport> partsOf(
+      List<Report> reports, Function<Report, List<ReplicaReport>> part) {
+    return reports.stream().map(part).flatMap(List::stream).toList();
+  }
+
   private void tell(
-      List<Report> reports,
-      Function<Report, List<ReplicaReport>> part,
-      Function<List<ReplicaReport>, ReplicaCatalogCommand> command) {
-    List<ReplicaReport> copies = reports.stream().map(part).flatMap(List::stream).toList();
+      List<ReplicaReport> copies, Function<List<ReplicaReport>, ReplicaCatalogCommand> command) {
     try {
       if (!copies.isEmpty()) {
         catalog.call(command.apply(copies));

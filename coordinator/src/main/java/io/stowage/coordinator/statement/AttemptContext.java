@@ -174,6 +174,11 @@ public final class AttemptContext implements AutoCloseable {
                     topologyAtStart.worker(worker).map(RegisteredWorker::incarnation).orElse(-1L)));
   }
 
+  /** The replicas that tasks have relied on, although the catalog did not list them. */
+  public List<AttemptDataTracker.FileReplica> unlistedReplicas() {
+    return holders.unlisted().toList();
+  }
+
   /** The replicas that tasks found missing or damaged. */
   public Set<AttemptDataTracker.FileReplica> damaged() {
     return Set.copyOf(damaged);

@@ -56,10 +56,43 @@ class FreshFilesTest extends InMemoryClusterTestBase {
         commit.dependency());
   }
 
+  private void leaveLaterJobsAlone() {
+    long last = cluster.manifest("w2").files().getFirst().id().attempt();
+    cluster.first().interceptor =
+        (request, call) ->
+            request instanceof ReplicaCatalogCommand.AddReplicas added
+                    && added.copies().stream().anyMatch(report -> report.asOf() <= last)
+                ? 0
+                : call.get();
+  }
+
   @Test
   void theyAreJoinedInPlace() {
     assertThat(client.run(JOIN)).isEqualTo("5000");
     assertThat(Long.parseLong(client.lastJob("shuffled_bytes"))).isLessThan(500);
+  }
+
+  @Test
+  void soTheyAreWhenTheirDeletionVectorsWentOnlyToTheListedHolders() {
+    leaveLaterJobsAlone();
+    for (WorkerId table : cluster.engine().workers()) {
+      client.run("DELETE FROM %s WHERE k %% 50 = 0".formatted(table));
+    }
+
+    assertThat(client.run(JOIN)).isEqualTo("4900");
+    assertThat(Long.parseLong(client.lastJob("shuffled_bytes"))).isLessThan(500);
+  }
+
+  @Test
+  void aJobListsTheCopiesThatItReliedOnBeforeItPublishes() {
+    leaveLaterJobsAlone();
+
+    client.run(
+        "SET broadcast = off; DELETE FROM w0 USING w1, w2 WHERE w0.k = w1.k AND w1.k = w2.k AND w0.k % 50 = 0");
+
+    assertThat(cluster.manifest("w0").files())
+        .allSatisfy(file -> assertThat(file.holders()).hasSize(3))
+        .allSatisfy(file -> assertThat(file.readers()).hasSizeGreaterThan(1));
   }
 
   @Test

@@ -61,6 +61,9 @@
 
     <!-- How many JVMs share a module's test classes. ./mvnw sets it from the machine's size. -->
     <test.lanes>1</test.lanes>
+
+    <!-- The order in which the lanes take test classes. That of the file system differs from one checkout to the next. -->
+    <test.order>alphabetical</test.order>
   </properties>
 
   <dependencyManagement>
@@ -527,6 +530,7 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.flags}</argLine>
             <forkCount>${test.lanes}</forkCount>
+            <runOrder>${test.order}</runOrder>
             <environmentVariables>
               <!-- No test may ask its machine for a role. -->
               <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

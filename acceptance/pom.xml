@@ -14,6 +14,9 @@
   <properties>
     <!-- The simulation schedules virtual threads itself, and abandons those of a crashed node. -->
     <test.jvm.flags>--add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm.flags>
+
+    <!-- The tests of real clusters then come late, when most of the reproductions and their clusters have ended. -->
+    <test.order>reversealphabetical</test.order>
   </properties>
 
   <dependencies>

@@ -36,3 +36,18 @@ now take ports in turn from one counter. The catalog's tests keep their ports ap
 ## The reproductions run beside the unit tests
 At 0062ef1b7 `.ci/run` took 38 minutes: about 15 for the chain of modules, 16 for the acceptance tests and 7 for the reproductions. The chain leaves most cores idle, since the catalog and the coordinator each compile on one thread.
 The reproductions need only `./stowage`, so the module `launcher` now runs them as soon as that is built.
+
+## The order of the classes, and one slow test
+At 74c471ed8 `.ci/run` took 31 minutes on 32 cores: 14.5 for the chain of modules, of which the catalog and the coordinator took 6 each, and then 16.5 for the acceptance tests. The reproductions ran beside both, for the first 20 minutes, and were not the limit.
+
+| Change | Gain | How we know |
+|---|---|---|
+| `CatalogCodecTest` checks the sample replies once for each kind of request. It had repeated them for each sample of the request, which their encoding does not depend on. | It held up the catalog's only lane for 120 s, and now takes a third of the processor time or less | Run alone: 116 s of processor time before, and 39 s after |
+| Classes run in the order of their names, and not in that of the file system, which had put the coordinator's longest last | About a minute | Calculated from one run's times, on eight lanes |
+| The acceptance tests take the reverse order | No time. The first real cluster starts after 340 s in place of 65, and so meets few of the reproductions' clusters. | Likewise |
+
+The best possible order would save the acceptance tests only 66 s more, since their classes take 7,000 s in all. More lanes, or modules that do not wait for each other's tests, would raise the peak load, at which tests have failed.
+
+**A wrong guess: that tests fail because workers' tasks are niced.** `stowage up` gives each node a session, and Linux divides the cores between sessions first, so a niceness counts only within its node. Workers inside a test's JVM are not niced at all.
+The effect is the reverse: all of Maven's JVMs together had the weight of one node, and the reproductions' clients and mock servers were among them. Each reproduction now has a session of its own. What that gains was not measured.
+Where the kernel does not group by sessions, as within one container, [tasks do yield to other programs](serving-first.md#what-a-niceness-drags-along).

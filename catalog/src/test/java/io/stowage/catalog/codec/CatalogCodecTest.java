@@ -12,7 +12,9 @@ import io.stowage.protocol.wire.ModelProto;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class CatalogCodecTest {
@@ -25,6 +27,7 @@ class CatalogCodecTest {
   @SuppressWarnings("unchecked") // Each reply is made from its request's own type argument.
   void everyRequestAndEveryReplySurvivesAndHasTheBytesThatProtobufWrites() throws IOException {
     SampleRecordGenerator samples = new SampleRecordGenerator();
+    Set<List<Class<?>>> answered = new HashSet<>();
     for (Object sample : samples.of(TypeToken.of(CatalogRequest.class))) {
       var request = (CatalogRequest<Object>) sample;
       byte[] bytes = CatalogRequestCodec.encode(request);
@@ -40,6 +43,10 @@ class CatalogCodecTest {
             case SnapshotQuery<?> earlier -> earlier.query();
             default -> request;
           };
+      // Only a request's kind decides how its replies are encoded.
+      if (!answered.add(List.of(request.getClass(), asked.getClass()))) {
+        continue;
+      }
       var replyType =
           TypeToken.of(asked.getClass()).resolveType(CatalogRequest.class.getTypeParameters()[0]);
       for (Object reply : samples.of(replyType)) {

@@ -33,8 +33,8 @@ import java.util.stream.Collectors;
  * Finds the third copies that the catalog has not heard of, for tasks whose files seem to have no
  * common holder. A file is published on whichever two workers had it first, so three new files of
  * one slice may be listed on A and B, on B and C, and on A and C. Their writers know better, and
- * answer as soon as the copies have arrived. A deletion vector is written only to the listed holders
- * of its file, so one that such a task lacks is sent after it. See journal/fresh-files.md.
+ * answer as soon as the copies have arrived. A deletion vector is written only to the listed
+ * holders of its file, so one that such a task lacks is sent after it. See journal/fresh-files.md.
  */
 public final class CopiesUnderWay {
   private static final Duration PATIENCE = Duration.ofSeconds(3);

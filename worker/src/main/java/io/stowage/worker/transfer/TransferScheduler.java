@@ -222,6 +222,9 @@ public final class TransferScheduler {
     entry.wire().observe(entry.request.bytes(), wholeNanos, wireNanos, now);
     long delay = mayBeSlow() ? CongestionWindow.delayOf(wholeNanos, wireNanos) : wireNanos;
     OptionalLong largest = speed.observe(entry.succeeded(delay), now);
+    if (largest.isPresent()) {
+      entry.wire().observeSlowDelivery(wholeNanos, wireNanos);
+    }
     if (mayBeSlow()) {
       // A link is about as fast in both directions, and a window that is too small soon grows.
       largest.ifPresent(downloads.window()::shrinkTo);

@@ -12,6 +12,7 @@ final class WireDelay {
   private static final double SHORT_MILLIS = 4;
   private static final double LONG_MILLIS = 40;
   private static final double LONGEST_MILLIS = 1000;
+  private static final double CONCLUSIVE_MILLIS = 500;
   private static final double LARGEST_WEIGHT = 0.25;
 
   /** A smaller request counts for less, since a slow link passes it quickly. */
@@ -30,7 +31,7 @@ final class WireDelay {
   }
 
   void observe(long bytes, long wholeNanos, long wireNanos, long now) {
-    double millis = wireNanos / 1e6 * wireNanos / Math.max(1.0, (double) wholeNanos);
+    double millis = weightedMillis(wholeNanos, wireNanos);
     double change = Math.log(Math.clamp(millis, SHORTEST_MILLIS, LONGEST_MILLIS)) - logMillis;
     double weight = LARGEST_WEIGHT * Math.min(1, bytes / FULL_WEIGHT_BYTES);
     if (change > 0) {
@@ -43,6 +44,22 @@ final class WireDelay {
       isLong = mean > LONG_MILLIS;
       isShort = !isLong;
     }
+  }
+
+  /**
+   * For an answer that was late while no other was fast. If it was very late, that settles it: on a
+   * link that has just become slow the next ones take seconds, and a few quick ones undo a mistake.
+   */
+  void observeSlowDelivery(long wholeNanos, long wireNanos) {
+    if (weightedMillis(wholeNanos, wireNanos) > CONCLUSIVE_MILLIS) {
+      logMillis = Math.max(logMillis, Math.log(2 * LONG_MILLIS));
+      isLong = true;
+      isShort = false;
+    }
+  }
+
+  private static double weightedMillis(long wholeNanos, long wireNanos) {
+    return wireNanos / 1e6 * wireNanos / Math.max(1.0, (double) wholeNanos);
   }
 
   /** Each verdict lasts until the other is reached. For the first few requests neither holds. */

@@ -190,6 +190,20 @@ class TransferSchedulerTest {
   }
 
   @Test
+  void oneVeryLateAnswerOverturnsManyQuickOnesAndAFewQuickOnesUndoThat() {
+    for (int i = 0; i < 20; i++) {
+      deliverAfter(1);
+    }
+    deliverAfter(2000);
+    assertThat(scheduler.compressionPays()).isTrue();
+
+    for (int i = 0; i < 8; i++) {
+      deliverAfter(1);
+    }
+    assertThat(scheduler.compressionPays()).isFalse();
+  }
+
+  @Test
   void aBacklogBehindQuickAnswersIsNoPressureOnTheLink() {
     for (int i = 0; i < 8; i++) {
       deliverAfter(1);

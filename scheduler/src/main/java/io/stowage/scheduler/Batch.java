@@ -23,6 +23,9 @@ public final class Batch<T> {
 
   private static final long HUNG = Duration.ofMinutes(1).toNanos();
 
+  /** A shorter stall may be a wait for a lock, or for a copy's link. */
+  private static final long LONG_STALL = Duration.ofSeconds(5).toNanos();
+
   /** How much of the time that a healthy worker computes is held against a batch. */
   private static final double DOUBT_WHILE_COMPUTING = 0.25;
 
@@ -154,6 +157,10 @@ public final class Batch<T> {
 
   boolean isStalled() {
     return latest.isStalled();
+  }
+
+  boolean isLongStalled() {
+    return stalledTime >= LONG_STALL;
   }
 
   boolean isHung() {

@@ -69,7 +69,9 @@ public interface Facts<T> {
     return true;
   }
 
-  /** Whether the task uses the network, and this worker's link is full or broken. */
+  /**
+   * Whether the task uses the network, and this worker's link is broken or cannot spare a repeat.
+   */
   boolean isLimitedByLink(T task, WorkerId worker);
 
   /** Whether a second run could stand in for one that may yet deliver. */

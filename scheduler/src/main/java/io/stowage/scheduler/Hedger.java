@@ -62,7 +62,7 @@ final class Hedger<T> {
       return 0;
     }
     // A repeat would fetch its input again, over links that are full already.
-    if (!batch.isStalled() && facts.isLimitedByLink(batch.first(), agenda.worker)) {
+    if (!batch.isLongStalled() && facts.isLimitedByLink(batch.first(), agenda.worker)) {
       return 0;
     }
     double planned = agenda.plannedTimeThrough(batch);

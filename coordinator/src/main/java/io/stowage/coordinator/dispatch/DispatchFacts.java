@@ -26,6 +26,7 @@ final class DispatchFacts implements Facts<TaskExecution> {
 
   private static final double LEAST_NORMAL_SPEED = 0.7;
   private static final int EXTERNAL_BYTES_PER_ROW = 32;
+  private static final long FEW_BYTES = 16 << 10;
 
   /** A worker that has not computed for so long is not just waiting for a message. */
   private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
@@ -148,12 +149,44 @@ final class DispatchFacts implements Facts<TaskExecution> {
   @Override
   public boolean isLimitedByLink(TaskExecution run, WorkerId worker) {
     return run.stage().usesNetwork()
-        && (load.networkMayDelay(worker) || data.links().countFrom(worker) > 0);
+        && ((load.hasSlowLinks(worker) && !load.affordsRepeat(bytesOfRepeat(run)))
+            || data.links().countFrom(worker) > 0);
+  }
+
+  /**
+   * About what another run would send: its input, and its copies or the output that it replaces.
+   */
+  long bytesOfRepeat(TaskExecution run) {
+    int tasks = run.stage().runs().size();
+    boolean writes = run.stage().plan().operator().writesFiles();
+    long bytes = run.isReported() ? run.output().measure().bytes() : 0;
+    for (AssignedInput input : run.assignment().inputs().values()) {
+      bytes +=
+          switch (input) {
+            case AssignedInput.AllSenders(int id) -> data.stage(id).output().bytes() / tasks;
+            case AssignedInput.SomeSenders(int id, List<Integer> _, boolean _) ->
+                data.stage(id).output().bytes() / tasks;
+            case AssignedInput.Files files when writes ->
+                files.files().stream().mapToLong(DataFile::size).sum() / files.stretch().count();
+            default -> writes ? rowsOf(input, run) * EXTERNAL_BYTES_PER_ROW : 0;
+          };
+    }
+    return bytes;
+  }
+
+  /** A repeat for a worker whose link has just filled would only fill it further. */
+  private boolean awaitsFullLink(TaskExecution run) {
+    boolean isInDoubt =
+        run.anyRunner().filter(load::mayOnlyBeCongested).isPresent()
+            || (run.isReported() && load.mayOnlyBeCongested(run.output().worker()));
+    long bytes = isInDoubt ? bytesOfRepeat(run) : 0;
+    return bytes > FEW_BYTES && !load.affordsRepeat(bytes);
   }
 
   @Override
   public boolean mayHedge(TaskExecution run) {
     return run.isWorthHedging()
+        && !awaitsFullLink(run)
         && data.workers().allIn(Standing.SILENT).size() * WORKERS_FOR_EACH_SILENT
             <= data.topology().workers().size();
   }
@@ -184,7 +217,7 @@ final class DispatchFacts implements Facts<TaskExecution> {
       if (progress.attempt() == attempt && progress.stage() == stage) {
         isStalled |=
             progress.stalled()
-                || (progress.computedTasks() == batch.size() && !load.networkMayDelay(worker));
+                || (progress.computedTasks() == batch.size() && !load.hasSlowLinks(worker));
         isHeldUp |=
             progress.awaitedSenders().stream()
                 .anyMatch(it -> !data.answers(it) || data.isLagging(it));
@@ -206,7 +239,7 @@ final class DispatchFacts implements Facts<TaskExecution> {
   private Activity activityOf(Batch<TaskExecution> batch, boolean hasWork, boolean isStalled) {
     WorkerId worker = batch.worker();
     boolean usesNetwork = batch.first().stage().usesNetwork();
-    if ((usesNetwork && load.networkMayDelay(worker))
+    if ((usesNetwork && load.networkMayDelay(worker) && isLimitedByLink(batch.first(), worker))
         || (!hasWork
             && now.getAsLong() - batch.startedAt() < LONGEST_WAIT.toNanos()
             && (!load.isComputing(worker) || (usesNetwork && load.isTransferring(worker))))) {

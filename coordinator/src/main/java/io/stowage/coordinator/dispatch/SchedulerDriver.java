@@ -50,6 +50,7 @@ final class SchedulerDriver {
   private final TaskFaultHandler faults;
   private final HolderProbes probes;
   private final ReaderRedirector redirector;
+  private final DispatchFacts facts;
   private final Scheduler<TaskExecution> scheduler;
   private final Map<WorkerId, Long> silentSince = new HashMap<>();
   private final Map<Batch<TaskExecution>, WorkerTaskBatch> running = new LinkedHashMap<>();
@@ -83,9 +84,8 @@ final class SchedulerDriver {
     this.faults = new TaskFaultHandler(attempt, execution, data, listener, forwarding);
     this.probes = new HolderProbes(execution, data);
     this.redirector = new ReaderRedirector(attempt, execution, data);
-    this.scheduler =
-        new Scheduler<>(
-            new DispatchFacts(attempt, data, execution.clusterLoad(), candidates, this::now));
+    this.facts = new DispatchFacts(attempt, data, execution.clusterLoad(), candidates, this::now);
+    this.scheduler = new Scheduler<>(facts);
   }
 
   private long now() {
@@ -186,7 +186,12 @@ final class SchedulerDriver {
     }
     long epoch = data.workers().epoch();
     var call = new WorkerTaskBatch(batch, byId, epoch, execution.run(stage, tasks));
-    byId.values().forEach(run -> run.started(worker));
+    for (TaskExecution run : byId.values()) {
+      if (run.launches() > 0 && run.stage().usesNetwork()) {
+        execution.clusterLoad().noteRepeat(facts.bytesOfRepeat(run));
+      }
+      run.started(worker);
+    }
     running.put(batch, call);
     usedWorkers.add(worker);
     Runnable dequeue =
@@ -311,6 +316,7 @@ final class SchedulerDriver {
 
   private void receiveRecalled(DispatchEvent.Recalled answer) {
     repeatedBytes += answer.given().fetchedBytes();
+    execution.clusterLoad().noteRepeat(answer.given().fetchedBytes());
     List<TaskExecution> runs =
         sent(answer.recall().batch()).stream()
             .flatMap(

@@ -95,7 +95,9 @@ public final class MembershipService implements CoordinatorApi {
                 .thenAccept(
                     answer -> {
                       tracker.knocked(incarnation, answer, now);
-                      loadMonitor.healthTracker().knocked(worker.id(), answer);
+                      loadMonitor
+                          .healthTracker()
+                          .knocked(worker.id(), answer, clock.get().minus(now));
                     })
                 .whenComplete((_, _) -> knocking.remove(incarnation));
       }

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -51,6 +52,9 @@ final class WorkerHealthTracker {
 
   private static final long PUNCTUAL_NANOS = CoordinatorApi.HEARTBEAT.plus(TICK).toNanos();
 
+  /** A queue that holds heartbeats up takes longer than this. */
+  private static final Duration PROMPT_KNOCK = Duration.ofMillis(100);
+
   private static final int TICKS_PER_ESTIMATE = 2;
 
   private record Observed(long incarnation, long heardAtTick, CordonState cordon, boolean silent) {}
@@ -60,6 +64,9 @@ final class WorkerHealthTracker {
   /** What the port of each worker has last said since its last heartbeat. */
   private final Map<WorkerId, KnockAnswer> ports = new ConcurrentHashMap<>();
 
+  /** Those whose ports have answered promptly since then, so that their links are free. */
+  private final Set<WorkerId> withFreeLink = ConcurrentHashMap.newKeySet();
+
   /** By the clock and not in ticks, since a pause of this coordinator makes a heartbeat old too. */
   private final Map<WorkerId, Long> heardAtNanos = new ConcurrentHashMap<>();
 
@@ -68,7 +75,7 @@ final class WorkerHealthTracker {
   private volatile List<WorkerId> silentAtLastTick = List.of();
   private final WorkerSpeedEstimator speeds = new WorkerSpeedEstimator();
   private final HeartbeatGaps gaps = new HeartbeatGaps();
-  private long ticks;
+  private final AtomicLong ticks = new AtomicLong();
 
   /** A late heartbeat of an earlier incarnation is ignored. */
   synchronized void heard(WorkerId worker, long incarnation, WorkerLoad load) {
@@ -76,6 +83,7 @@ final class WorkerHealthTracker {
     speeds.heard(worker, incarnation, load);
     complaints.heartbeat(worker);
     ports.remove(worker);
+    withFreeLink.remove(worker);
     if (incarnation == incarnationOf(worker)) {
       heardAtNanos.put(worker, System.nanoTime());
     }
@@ -84,11 +92,11 @@ final class WorkerHealthTracker {
   private void heard(WorkerId worker, long incarnation, CordonState cordon) {
     Observed before = observed.get(worker);
     if (before == null || before.incarnation() < incarnation) {
-      observed.put(worker, new Observed(incarnation, ticks, cordon, false));
+      observed.put(worker, new Observed(incarnation, ticks.get(), cordon, false));
     } else if (before.incarnation() == incarnation) {
-      gaps.add(ticks - before.heardAtTick());
+      gaps.add(ticks.get() - before.heardAtTick());
       observed.put(
-          worker, new Observed(incarnation, ticks, before.cordon().orIfLater(cordon), false));
+          worker, new Observed(incarnation, ticks.get(), before.cordon().orIfLater(cordon), false));
     }
   }
 
@@ -103,10 +111,10 @@ final class WorkerHealthTracker {
   }
 
   synchronized void tick(ClusterTopology topology, Predicate<WorkerId> hasBusyLink) {
-    ticks++;
+    ticks.incrementAndGet();
     noteRegistrations(topology);
     complaints.retain(topology::serves);
-    if (ticks % TICKS_PER_ESTIMATE == 0) {
+    if (ticks.get() % TICKS_PER_ESTIMATE == 0) {
       speeds.estimate(topology);
     }
     gaps.tick();
@@ -145,7 +153,7 @@ final class WorkerHealthTracker {
   }
 
   private boolean isOverdue(Observed worker, Duration patience) {
-    Duration unheard = TICK.multipliedBy(ticks - worker.heardAtTick());
+    Duration unheard = TICK.multipliedBy(ticks.get() - worker.heardAtTick());
     return unheard.compareTo(patience) > 0 && unheard.compareTo(LONGEST_SILENCE) <= 0;
   }
 
@@ -170,8 +178,20 @@ final class WorkerHealthTracker {
     return known == null ? -1 : known.incarnation();
   }
 
-  void knocked(WorkerId worker, KnockAnswer answer) {
+  void knocked(WorkerId worker, KnockAnswer answer, Duration taken) {
     ports.put(worker, answer);
+    if (answer != KnockAnswer.NONE && taken.compareTo(PROMPT_KNOCK) < 0) {
+      withFreeLink.add(worker);
+    }
+  }
+
+  /** A link that fills all at once holds up the very heartbeat that would have said so. */
+  boolean mayOnlyBeCongested(WorkerId worker) {
+    Observed known = observed.get(worker);
+    return known != null
+        && known.silent()
+        && !withFreeLink.contains(worker)
+        && !isOverdue(known, SILENT_AFTER_ON_BUSY_LINK);
   }
 
   /** The evidence that heartbeats do not give, and that jobs report. */

@@ -30,6 +30,8 @@ public final class WorkerLoadMonitor implements ClusterLoad {
   private final WorkerQueues queues = new WorkerQueues();
   private final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
   private final Set<WorkerId> saturated = ConcurrentHashMap.newKeySet();
+  private final Set<WorkerId> slowLinks = ConcurrentHashMap.newKeySet();
+  private final RepeatAllowance repeats = new RepeatAllowance();
   private final WorkerHealthTracker health = new WorkerHealthTracker();
 
   private final Map<WorkerId, Double> averageSentBytes = new ConcurrentHashMap<>();
@@ -39,12 +41,14 @@ public final class WorkerLoadMonitor implements ClusterLoad {
       // The counter starts again from zero when the worker restarts.
       long sent = Math.max(0, load.activity().sentBytes() - activity(worker).sentBytes());
       averageSentBytes.merge(worker, (double) sent, (average, latest) -> (average + latest) / 2);
+      repeats.earn(load.link().isSlow() || load.link().isBusy() ? sent : 0, loads.size());
     }
     double before = tasksPerCore(worker);
     averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
     queues.noteHeartbeat(worker, load.tasksPerCore());
     note(saturated, worker, load.link().isSaturated() && !load.link().wasIdleSince(link(worker)));
     note(busy, worker, load.link().isBusy());
+    note(slowLinks, worker, load.link().isSlow());
     loads.put(worker, load);
   }
 
@@ -59,6 +63,7 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     averageSentBytes.keySet().removeIf(worker -> !topology.serves(worker));
     saturated.retainAll(loads.keySet());
     busy.retainAll(loads.keySet());
+    slowLinks.retainAll(loads.keySet());
   }
 
   WorkerHealthTracker healthTracker() {
@@ -113,8 +118,32 @@ public final class WorkerLoadMonitor implements ClusterLoad {
 
   @Override
   public boolean networkMayDelay(WorkerId worker) {
+    return link(worker).isBusy() || areMany(busy);
+  }
 
-    return link(worker).isBusy() || busy.size() * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
+  /** One link that only seems slow is more likely a worker that stalls, and is worth leaving. */
+  @Override
+  public boolean hasSlowLinks(WorkerId worker) {
+    return networkMayDelay(worker) || (slowLinks.size() > 1 && areMany(slowLinks));
+  }
+
+  private boolean areMany(Set<WorkerId> links) {
+    return links.size() * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
+  }
+
+  @Override
+  public boolean mayOnlyBeCongested(WorkerId worker) {
+    return health.mayOnlyBeCongested(worker);
+  }
+
+  @Override
+  public boolean affordsRepeat(long bytes) {
+    return repeats.affords(bytes);
+  }
+
+  @Override
+  public void noteRepeat(long bytes) {
+    repeats.spend(bytes);
   }
 
   @Override

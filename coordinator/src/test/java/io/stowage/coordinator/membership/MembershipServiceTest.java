@@ -168,6 +168,24 @@ class MembershipServiceTest {
   }
 
   @Test
+  void aShortSilenceMayBeCongestionUnlessThePortAnswersAtOnce() {
+    WorkerId unheard = workers.get(2).worker();
+    WorkerHealthTracker tracker = a.loadMonitor().healthTracker();
+    tick(2, workers.subList(0, 2));
+    tracker.knocked(unheard, KnockAnswer.ACCEPTED, Duration.ofMillis(600));
+    assertThat(tracker.mayOnlyBeCongested(unheard)).isTrue();
+    tracker.knocked(unheard, KnockAnswer.ACCEPTED, Duration.ofMillis(1));
+    assertThat(tracker.mayOnlyBeCongested(unheard)).isFalse();
+
+    beat(a, workers);
+    tick(2, workers.subList(0, 2));
+    assertThat(tracker.mayOnlyBeCongested(unheard)).isTrue();
+    tick(3, workers.subList(0, 2));
+    assertThat(tracker.mayOnlyBeCongested(unheard)).isFalse();
+    assertThat(a.loadMonitor().isSilent(unheard)).isTrue();
+  }
+
+  @Test
   void nobodyIsSilentWhileMostAreOverdue() {
     tick(4, workers.subList(0, 1));
     assertThat(health()).containsOnly("quick");

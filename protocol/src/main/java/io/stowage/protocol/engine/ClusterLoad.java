@@ -50,6 +50,23 @@ public interface ClusterLoad {
   /** Whether a task on this worker may be late only because the network is busy. */
   boolean networkMayDelay(WorkerId worker);
 
+  /** Whether it would take long to send this worker's bytes again, even if nothing else waits. */
+  default boolean hasSlowLinks(WorkerId worker) {
+    return networkMayDelay(worker);
+  }
+
+  /** Whether the worker is silent, but so far perhaps only because rows hold up its heartbeats. */
+  default boolean mayOnlyBeCongested(WorkerId worker) {
+    return false;
+  }
+
+  /** Whether slow links can spare so many bytes for a repeat that would only save time. */
+  default boolean affordsRepeat(long bytes) {
+    return false;
+  }
+
+  default void noteRepeat(long bytes) {}
+
   /** Whether a task had a core at the worker's latest heartbeat. True if there was none yet. */
   boolean isComputing(WorkerId worker);
 

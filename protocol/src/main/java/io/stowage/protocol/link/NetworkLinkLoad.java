@@ -5,8 +5,10 @@ package io.stowage.protocol.link;
  *
  * @param pressure the share of the last ten seconds or so in which exchanges or urgent copies were
  *     waiting for the link
+ * @param isSlow whether its latest transfers spent long on the wire. That holds until others are
+ *     quick, even if nothing waits meanwhile.
  */
-public record NetworkLinkLoad(double pressure) {
+public record NetworkLinkLoad(double pressure, boolean isSlow) {
   public static final NetworkLinkLoad IDLE = new NetworkLinkLoad(0);
 
   private static final double BUSY = 0.1;
@@ -15,6 +17,10 @@ public record NetworkLinkLoad(double pressure) {
 
   /** An idle second takes a tenth off the pressure. */
   private static final double LEFT_AFTER_IDLING = 0.92;
+
+  public NetworkLinkLoad(double pressure) {
+    this(pressure, false);
+  }
 
   /** Whether delays may well be the link's fault, so that sending anything twice would not help. */
   public boolean isBusy() {

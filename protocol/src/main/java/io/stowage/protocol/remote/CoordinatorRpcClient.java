@@ -59,6 +59,7 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
             .setMember(MembershipMessageCodec.encode(member))
             .addAllReached(reached)
             .setLinkPressure((float) load.link().pressure())
+            .setLinkIsSlow(load.link().isSlow())
             .setTasksPerCore((float) load.tasksPerCore())
             .setComputing(load.computing())
             .setTransferring(load.transferring())

@@ -38,7 +38,7 @@ public final class CoordinatorRpcService {
                         MembershipMessageCodec.decode(it.getMember()),
                         it.getReachedList(),
                         new WorkerLoad(
-                            new NetworkLinkLoad(it.getLinkPressure()),
+                            new NetworkLinkLoad(it.getLinkPressure(), it.getLinkIsSlow()),
                             it.getTasksPerCore(),
                             it.getComputing(),
                             it.getTransferring(),

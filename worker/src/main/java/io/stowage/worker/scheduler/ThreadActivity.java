@@ -57,10 +57,13 @@ final class ThreadActivity {
         && !awaitsProcessor.getAsBoolean();
   }
 
-  /** Whether the thread has not computed at all since the previous call, as when its disk hangs. */
+  /**
+   * Whether the thread has not computed at all since the previous call, as when its disk hangs, and
+   * not just for lack of a processor.
+   */
   boolean hasStalled() {
     long before = cpuNanosAtStallCheck;
     cpuNanosAtStallCheck = THREADS.getThreadCpuTime(thread.threadId());
-    return before >= 0 && cpuNanosAtStallCheck == before;
+    return before >= 0 && cpuNanosAtStallCheck == before && !awaitsProcessor.getAsBoolean();
   }
 }

@@ -120,7 +120,8 @@ public final class TransferScheduler {
   }
 
   public synchronized NetworkLinkLoad load() {
-    return new NetworkLinkLoad(updatePressure());
+    return new NetworkLinkLoad(
+        updatePressure(), downloads.wire().isLong() || uploads.wire().isLong());
   }
 
   synchronized double uploadBytesPerSecond() {

@@ -51,3 +51,8 @@ The best possible order would save the acceptance tests only 66 s more, since th
 **A wrong guess: that tests fail because workers' tasks are niced.** `stowage up` gives each node a session, and Linux divides the cores between sessions first, so a niceness counts only within its node. Workers inside a test's JVM are not niced at all.
 The effect is the reverse: all of Maven's JVMs together had the weight of one node, and the reproductions' clients and mock servers were among them. Each reproduction now has a session of its own. What that gains was not measured.
 Where the kernel does not group by sessions, as within one container, [tasks do yield to other programs](serving-first.md#what-a-niceness-drags-along).
+
+## A reproduction that could miss its bug
+One whole build failed in the reproductions, and its cut log did not name the script. So `.ci/run` now names them last. The likely one is `external-folder-appears-file-by-file`, whose bug is open and must therefore show.
+It listed a folder during ten exports, whose files get their names within a moment. A listing caught that in 68 of 100 exports, but only in 13 when it was starved of its core, and all ten then miss in a quarter of the runs.
+It now goes on until it has seen the bug, for up to 500 exports. Its control has become an assertion, since a failed control had counted as the bug.

@@ -220,3 +220,7 @@ In the second night the killed member was the leader, and no job ended for 30 s.
 
 The likely cause is our own swap of two unreleased builds of one cluster version. The second has the audit and the first does not, so each member gained other records as it replayed the log from its own snapshot. The command that archives the audit then fails on some members only.
 A released log does not do that, since the audit begins with the logged change of version. We did not reproduce it. A new local cluster of the second build archived its audit, had each member killed twice, and showed nothing. **Nothing compares the members' states while they run,** so a divergence shows only when that member leads.
+
+## The target's run
+**The question.** Over the target's full 15 minutes, with faults, do small jobs meet their goals now that [stalled requests](flow-control.md) hold up no others and [small repeats](repeats-on-slow-links.md) are allowed on full links?
+And at what rate does the backlog grow? Only separate machines have the uneven hosts and the exchanges among hundreds of workers on which both depend.

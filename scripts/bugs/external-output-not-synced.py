@@ -13,7 +13,7 @@ import re
 import subprocess
 import time
 
-from _files import create_lake, wait_until, with_real_paths
+from _files import create_lake, is_traced, wait_until, with_real_paths
 from harness import cluster, expect, main
 
 STRACE = ['strace', '-f', '-y', '-qq', '-z', '-e', 'signal=none', '-e', 'trace=/^(f(data)?sync|mkdir|rename|unlink|openat$)']
@@ -25,10 +25,6 @@ def calls_in(log, folder):
     return [match.groups() for match in found if match]
 
 
-def traced(pid):
-    return all('TracerPid:\t0' not in open(f'/proc/{pid}/task/{task}/status').read() for task in os.listdir(f'/proc/{pid}/task')[-3:])
-
-
 def reproduce():
     with cluster() as c:
         s, scratch = c.session(), os.path.realpath(c.scratch)
@@ -38,7 +34,7 @@ def reproduce():
         pids = [node['pid'] for node in c.nodes() if node['role'] != 'catalog']
         tracer = subprocess.Popen([*STRACE, '-o', log, *(word for pid in pids for word in ('-p', str(pid)))])
         try:
-            assert wait_until(lambda: all(map(traced, pids)), 20), 'strace cannot attach'
+            assert wait_until(lambda: all(map(is_traced, pids)), 20), 'strace cannot attach'
             s.run(f"COPY t TO '{lake}/reports/monday'", 'CREATE TABLE lake.n.t AS SELECT * FROM t')
             time.sleep(1)
         finally:

@@ -7,12 +7,8 @@ Cause: settling took any failure of publishing, once the pending file was gone, 
 import os
 import subprocess
 
-from _files import wait_until
+from _files import is_traced, wait_until
 from harness import cluster, expect, expect_equal, main
-
-
-def is_traced(pid):
-    return all('TracerPid:\t0' not in open(f'/proc/{pid}/task/{task}/status').read() for task in os.listdir(f'/proc/{pid}/task')[-3:])
 
 
 def reproduce():

@@ -16,6 +16,7 @@ from harness import Cluster, cluster, expect_equal, main
 def add_other_clusters_file(c: Cluster) -> None:
     with cluster(workers=2) as other:
         other.session().run('CREATE TABLE t (i int)', *['INSERT INTO t VALUES (1)'] * 20)
+        other.stowage('down')  # Or a compaction could delete the files meanwhile.
         newest = max(glob.glob(f'{other.dir}/worker-0/files/*.parquet'), key=os.path.getmtime)
         shutil.copy(newest, f'{c.dir}/worker-0/files')
 

@@ -171,6 +171,25 @@ final class PostgresSourceTest {
   }
 
   @Test
+  void aCompositeIsReadOnlyAsTheTextThatIsAskedFor() throws SQLException {
+    there(
+        """
+        CREATE TYPE pair AS (a int, b int);
+        CREATE DOMAIN couple AS pair;
+        CREATE TABLE pairs AS SELECT 1 AS id, ROW(NULL, NULL)::pair AS p, ROW(1, 2)::couple AS c""");
+    for (String column : List.of("p", "c")) {
+      assertThatThrownBy(
+              () ->
+                  CLUSTER.rows(
+                      "SELECT id FROM read_postgres('ops', 'pairs') WHERE %s IS NULL"
+                          .formatted(column)))
+          .hasMessageContaining("types => '\"%s\" TEXT'", column);
+    }
+    assertThat(CLUSTER.rows("SELECT id, p FROM read_postgres('ops', 'pairs', types => '\"p\" TEXT')"))
+        .containsExactly("1|(,)");
+  }
+
+  @Test
   void aSourceThatFailsPublishesNothing() throws SQLException {
     there(
         """

@@ -14,6 +14,7 @@ import io.stowage.model.external.StoredObject;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
@@ -44,6 +45,9 @@ final class PostgresExternalTable implements ExternalTable {
   private final PostgresRelation relation;
   private final int parts;
   private final Table table;
+
+  /** The columns whose types the call gives. */
+  private final Map<String, DataType> types = new HashMap<>();
 
   PostgresExternalTable(ExternalTableName call, PostgresSnapshot snapshot) {
     call.requireKnownOptions();
@@ -91,7 +95,6 @@ final class PostgresExternalTable implements ExternalTable {
   }
 
   private List<Field> fieldsOf(ExternalTableName call) {
-    Map<String, DataType> types = new HashMap<>();
     List<String> named = ExternalReadOptions.namesIn(call, "types", types);
     if (types.size() < named.size()
         || !relation.fields().stream().map(Field::name).toList().containsAll(named)) {
@@ -137,9 +140,23 @@ final class PostgresExternalTable implements ExternalTable {
     return false;
   }
 
+  /** A row of NULLs is NULL and its text is not, so only the user may take one for the other. */
+  private void requireScalar(String column) {
+    if (relation.composite().contains(column) && !types.containsKey(column)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "column \"%s\" of %s has a composite type, which Stowage lacks; leave it out, or read its text with types => %s"
+              .formatted(
+                  column,
+                  relation.name(),
+                  SqlIdentifiers.literal(SqlIdentifiers.quote(column) + " TEXT")));
+    }
+  }
+
   /** The last range has no end, since the table may grow before the snapshot is taken. */
   @Override
   public List<ExternalFile> files(Scan scan) {
+    scan.fields().forEach(field -> requireScalar(table.fields().get(field).name()));
     List<String> pushed =
         PostgresConditions.of(
             scan,

@@ -22,6 +22,7 @@ import java.util.Set;
  * @param name with its schema, and quoted
  * @param kind its {@code relkind}
  * @param comparable the fields whose values compare there as they do here
+ * @param composite the names of the fields whose values are rows
  * @param bytes of all its partitions
  * @param pages of its largest partition; 0 if its rows cannot be found by their pages
  * @param rows the database's estimate, or 0
@@ -31,6 +32,7 @@ record PostgresRelation(
     String kind,
     List<Field> fields,
     Set<Field> comparable,
+    Set<String> composite,
     long bytes,
     long pages,
     long rows) {
@@ -55,7 +57,7 @@ record PostgresRelation(
         WITH RECURSIVE base (oid, typmod) AS (
           SELECT atttypid, atttypmod
           UNION ALL SELECT typbasetype, typtypmod FROM base JOIN pg_catalog.pg_type USING (oid) WHERE typtype = 'd')
-        SELECT CASE WHEN oid < 16384 THEN pg_catalog.format_type(oid, typmod) ELSE '' END
+        SELECT CASE WHEN typtype = 'c' THEN 'record' WHEN oid < 16384 THEN pg_catalog.format_type(oid, typmod) ELSE '' END
         FROM base JOIN pg_catalog.pg_type USING (oid) WHERE typtype <> 'd')
       FROM pg_catalog.pg_attribute
       WHERE attrelid = ?::pg_catalog.regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum""";
@@ -63,6 +65,7 @@ record PostgresRelation(
   static PostgresRelation describe(Connection connection, String table) throws SQLException {
     List<Field> fields = new ArrayList<>();
     Set<Field> comparable = new HashSet<>();
+    Set<String> composite = new HashSet<>();
     try (PreparedStatement columns = prepare(connection, COLUMNS, table);
         ResultSet column = columns.executeQuery();
         PreparedStatement relations = prepare(connection, RELATION, table);
@@ -70,6 +73,9 @@ record PostgresRelation(
       while (column.next()) {
         Optional<DataType> type = typeNamed(column.getString(2));
         fields.add(new Field(column.getString(1), type.orElse(DataType.TEXT)));
+        if (column.getString(2).equals("record")) {
+          composite.add(column.getString(1));
+        }
         type.ifPresent(_ -> comparable.add(fields.getLast()));
       }
       relation.next();
@@ -78,6 +84,7 @@ record PostgresRelation(
           relation.getString(2),
           fields,
           comparable,
+          composite,
           relation.getLong(3),
           relation.getLong(4),
           relation.getLong(5));

@@ -2,6 +2,8 @@ package io.stowage.sql.pgtype;
 
 import com.google.common.io.ByteArrayDataOutput;
 import com.google.common.io.ByteStreams;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -35,6 +37,7 @@ final class PgArrayCodec {
 
   /**
    * The elements, or nothing unless the bytes are an array of this type in at most one dimension.
+   * Throws if they are not numbered from 1, as all arrays are here.
    */
   static Optional<List<Optional<ByteBuffer>>> decode(PgBaseType type, ByteBuffer bytes) {
     try {
@@ -46,7 +49,12 @@ final class PgArrayCodec {
       int count = 0;
       if (dimensions == 1) {
         count = bytes.getInt();
-        skipInt(bytes);
+        int first = bytes.getInt();
+        if (count > 0 && first != 1) {
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "an array's first index must be 1, and this one's is %d".formatted(first));
+        }
       }
       List<Optional<ByteBuffer>> elements = new ArrayList<>();
       while (bytes.hasRemaining()) {

@@ -8,6 +8,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.sql.lexer.SqlTextException;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
@@ -63,6 +64,10 @@ public final class ScalarFunctionResolver {
 
   /** The error for a name that is no function here, with advice if PostgreSQL has it. */
   public static SqlTextException missing(SqlToken name) {
+    if (ExternalTableName.FUNCTIONS.contains(name.value())) {
+      return name.unsupported(
+          name.value() + " outside FROM, or beside tables of pg_catalog,", "use two queries");
+    }
     String advice = LEFT_OUT.get(name.value());
     return advice != null
         ? name.unsupported(name.value(), advice)

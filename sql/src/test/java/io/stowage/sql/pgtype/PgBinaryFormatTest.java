@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.model.error.SqlState;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
+import java.util.function.Function;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -34,6 +35,21 @@ class PgBinaryFormatTest {
   void otherBytesAreRefused(PgBaseType type, String hex) {
     assertThatThrownBy(() -> toText(type, hex))
         .hasFieldOrPropertyWithValue("state", SqlState.INVALID_BINARY_REPRESENTATION);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"00000000", "00000002", "ffffffff"})
+  void anArrayMustBeNumberedFromOne(String first) {
+    Function<String, ByteBuffer> read =
+        index ->
+            PgBinaryFormat.toText(
+                PgBaseType.INT4.type().array(),
+                ByteBuffer.wrap(
+                    HexFormat.of()
+                        .parseHex("00000001000000000000001700000001" + index + "0000000400000007")));
+    assertThat(UTF_8.decode(read.apply("00000001")).toString()).isEqualTo("{7}");
+    assertThatThrownBy(() -> read.apply(first))
+        .hasFieldOrPropertyWithValue("state", SqlState.FEATURE_NOT_SUPPORTED);
   }
 
   private static String toText(PgBaseType type, String hex) {

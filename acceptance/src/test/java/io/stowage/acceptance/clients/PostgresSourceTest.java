@@ -185,7 +185,8 @@ final class PostgresSourceTest {
                           .formatted(column)))
           .hasMessageContaining("types => '\"%s\" TEXT'", column);
     }
-    assertThat(CLUSTER.rows("SELECT id, p FROM read_postgres('ops', 'pairs', types => '\"p\" TEXT')"))
+    assertThat(
+            CLUSTER.rows("SELECT id, p FROM read_postgres('ops', 'pairs', types => '\"p\" TEXT')"))
         .containsExactly("1|(,)");
   }
 

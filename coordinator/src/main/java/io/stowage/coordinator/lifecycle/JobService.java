@@ -56,6 +56,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.link.CoordinatorActivityApi;
+import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.pgtype.ResultColumn;
@@ -69,6 +70,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A coordinator's entry point for statements. It turns each request into a job, and the job's
@@ -253,6 +255,18 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             node ->
                 node.operator() instanceof Scan scan
                     && SystemTableScanInliner.find(scan.table()).isEmpty());
+  }
+
+  @Override
+  public Optional<StatementBinder> binderFor(StatementRequest request) {
+    return Optional.of(context.snapshot(request.statement(), request.jobSettings(), request.now()))
+        .filter(snapshot -> snapshot.closed().isEmpty())
+        .map(PlanningSnapshot::binder);
+  }
+
+  @Override
+  public <T> T inPlanningTime(Supplier<T> work) {
+    return context.inPlanningTime(work);
   }
 
   @Override

@@ -10,6 +10,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.pgcatalog.DatabaseListing;
 import io.stowage.sql.statement.SqlStatement;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Executes the statements of sessions, except those that concern only the session itself, such as
@@ -39,6 +41,16 @@ public interface StatementExecutor {
    */
   default List<StoredObject> listFiles(JobSettings jobSettings, SqlStatement.CopyFromFiles copy) {
     throw new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "no files can be listed here");
+  }
+
+  /** A binder of the statement's tables as they are now, unless its user may not see them all. */
+  default Optional<StatementBinder> binderFor(StatementRequest request) {
+    return Optional.empty();
+  }
+
+  /** Does some binding, within the time that a job has for that. */
+  default <T> T inPlanningTime(Supplier<T> work) {
+    return work.get();
   }
 
   StatementReply execute(StatementRequest request, StatementCancellation cancellation);

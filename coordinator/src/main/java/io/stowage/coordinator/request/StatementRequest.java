@@ -94,6 +94,16 @@ public record StatementRequest(
         transaction);
   }
 
+  /** The parameters of each execution that it offers. */
+  public List<List<ParameterValue>> executions() {
+    return gathered.map(GatheredWrite::executions).orElse(List.of(parameters));
+  }
+
+  /** Only there can a statement begin later than its transaction. */
+  public boolean isBetweenBeginAndCommit() {
+    return statementStart.isPresent();
+  }
+
   public Instant now() {
     return transactionStart.orElseGet(Instant::now);
   }

@@ -69,7 +69,14 @@ public final class ClientSession implements AutoCloseable {
     this.outcomes = new KeyOutcomes(user, executor, settings, cancellable);
     this.batch = new KeyedBatch(settings, outcomes);
     this.transaction =
-        new TransactionBlock(user, executor, settings, names, outcomes, this::submit);
+        new TransactionBlock(
+            user,
+            executor,
+            settings,
+            names,
+            outcomes,
+            this::submit,
+            new HeldRows.Session(executor, cancellable, this::hasRoom));
     this.errors = new SessionErrors(user, executor, settings, transaction, batch, outcomes);
     this.jobs =
         new SessionJobRunner(user, executor, settings, catalogQueries, openStatements, errors);
@@ -108,7 +115,7 @@ public final class ClientSession implements AutoCloseable {
     stateCharge.chargeTo(account);
   }
 
-  /** About the memory that its settings and savepoints take. */
+  /** About the memory that its settings, savepoints and held rows take. */
   public long stateBytes() {
     return stateCharge.bytes();
   }
@@ -131,6 +138,11 @@ public final class ClientSession implements AutoCloseable {
   /** Whether the transaction has had an error, and now accepts nothing but a rollback. */
   public boolean inFailedTransaction() {
     return transaction.hasFailed();
+  }
+
+  /** Whether the transaction has INSERTs that were answered, and have yet to be written. */
+  public boolean holdsRows() {
+    return transaction.holdsRows();
   }
 
   /** Throws if the transaction has failed, unless the statement ends or repairs it. */
@@ -458,6 +470,10 @@ public final class ClientSession implements AutoCloseable {
     return isJob(statement)
         || (PgCatalogQueries.queryOf(statement).isEmpty()
             && !StatementRequest.readsOnlySystemTables(statement));
+  }
+
+  private boolean hasRoom() {
+    return stateCharge.hasRoom();
   }
 
   private StatementReply submit(StatementRequest request) {

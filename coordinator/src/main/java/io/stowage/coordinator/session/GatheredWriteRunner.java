@@ -6,13 +6,16 @@ import io.stowage.coordinator.request.GatheredWrite;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.bind.ParameterValue;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Runs executions of one write as one private job, and records each as a write of its own. So a key
- * stands for the same work, and keeps the same replies, however its executions were grouped.
+ * Runs executions of one write as one private job, or has them {@linkplain HeldRows held}, and
+ * records each as a write of its own. So a key stands for the same work, and keeps the same
+ * replies, however its executions were grouped.
  *
  * <p>A job that fails has changed nothing, and is tried again with half of them. Only an execution
  * that runs by itself gives its client an error, which is therefore the first, and the usual one.
@@ -20,9 +23,31 @@ import java.util.Optional;
 record GatheredWriteRunner(
     TransactionWorkspace workspace,
     TransactionFingerprint fingerprint,
-    TransactionSending sending) {
-  /** Returns the reply to the first execution. */
+    TransactionSending sending,
+    HeldRows held) {
+  /** Returns the reply to the first execution, which may be the only one. */
   StatementReply run(StatementRequest request) {
+    if (!(sending instanceof TransactionRun run)) {
+      return runAsJob(request);
+    }
+    Optional<Long> rowsEach;
+    try {
+      rowsEach = held.tryToHold(request);
+    } catch (StowageException e) {
+      return fail(request, run, e);
+    }
+    if (rowsEach.isEmpty()) {
+      return held.runAsJob(request, () -> runAsJob(request));
+    }
+    List<Long> counts = Collections.nCopies(request.executions().size(), rowsEach.get());
+    request.gathered().ifPresent(write -> write.report(counts));
+    return workspace.changes().runPrivately(() -> record(request, counts, run));
+  }
+
+  private StatementReply runAsJob(StatementRequest request) {
+    if (request.gathered().isEmpty()) {
+      return sending.write(request, fingerprint.addWrite(request, sending));
+    }
     GatheredWrite write = request.gathered().orElseThrow();
     StatementRequest first = request.executing(request.parameters(), Optional.empty());
     // A key keeps a checksum of a temporary table after each write.
@@ -37,26 +62,32 @@ record GatheredWriteRunner(
           if (mayBeOfAnyExecution(e.state())) {
             continue;
           }
-          return run.write(
-              first,
-              fingerprint.addWrite(first, run),
-              () -> {
-                throw e;
-              });
+          return fail(request, run, e);
         }
         return write.rowCounts().isEmpty()
             ? run.write(first, fingerprint.addWrite(first, run), () -> reply)
-            : record(request, write, run);
+            : record(request, write.rowCounts(), run);
       }
     }
     return sending.write(first, fingerprint.addWrite(first, sending));
   }
 
-  private StatementReply record(StatementRequest request, GatheredWrite write, TransactionRun run) {
+  /** Makes the error that of the first execution. */
+  private StatementReply fail(StatementRequest request, TransactionRun run, StowageException e) {
+    StatementRequest first = request.executing(request.parameters(), Optional.empty());
+    return run.write(
+        first,
+        fingerprint.addWrite(first, run),
+        () -> {
+          throw e;
+        });
+  }
+
+  private StatementReply record(StatementRequest request, List<Long> counts, TransactionRun run) {
+    List<List<ParameterValue>> executions = request.executions();
     List<StatementReply> replies = new ArrayList<>();
-    for (long rows : write.rowCounts()) {
-      StatementRequest own =
-          request.executing(write.executions().get(replies.size()), Optional.empty());
+    for (long rows : counts) {
+      StatementRequest own = request.executing(executions.get(replies.size()), Optional.empty());
       replies.add(
           run.write(
               own,

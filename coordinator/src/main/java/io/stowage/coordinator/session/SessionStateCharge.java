@@ -1,8 +1,9 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.model.error.StowageException;
 import java.util.function.LongConsumer;
 
-/** Charges the memory of a session's settings and savepoints to its connection. */
+/** Charges the memory of a session's settings, savepoints and held rows to its connection. */
 final class SessionStateCharge {
   private final SessionSettings settings;
   private final TransactionBlock transaction;
@@ -19,7 +20,17 @@ final class SessionStateCharge {
   }
 
   long bytes() {
-    return settings.bytes() + transaction.savepointBytes();
+    return settings.bytes() + transaction.bytes();
+  }
+
+  /** Charges what has grown already, if as much again is free for its user's other sessions. */
+  boolean hasRoom() {
+    try {
+      requireRoom(bytes());
+      return true;
+    } catch (StowageException _) {
+      return false;
+    }
   }
 
   void requireRoom(long growth) {

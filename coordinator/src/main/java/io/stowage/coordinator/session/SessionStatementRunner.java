@@ -56,6 +56,7 @@ final class SessionStatementRunner {
 
   StatementReply run(
       SqlStatement statement, List<ParameterValue> parameters, ParameterOrigin origin) {
+    writeHeldRowsBefore(statement);
     switch (statement) {
       case SqlStatement.SetSetting set -> set(set);
       case SqlStatement.ResetSetting reset -> {
@@ -153,6 +154,24 @@ final class SessionStatementRunner {
       }
     }
     return new StatementReply.Done(CommandTag.of(statement, 0));
+  }
+
+  /** If that fails before a COMMIT, the transaction ends as it does when the COMMIT fails. */
+  private void writeHeldRowsBefore(SqlStatement statement) {
+    if (HeldRows.mayContinue(statement) || statement instanceof SqlStatement.Rollback) {
+      return;
+    }
+    try {
+      transaction.writeHeldRows();
+    } catch (StowageException e) {
+      if (!(statement instanceof SqlStatement.Commit)) {
+        throw e;
+      }
+      StowageException told = errors.failTransaction(e);
+      transaction.commitAfterFailure();
+      batch.noteRollback(true);
+      throw told;
+    }
   }
 
   /** The first sending of a transaction may have dropped the tables of its repeat. */

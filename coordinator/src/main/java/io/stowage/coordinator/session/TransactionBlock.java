@@ -47,6 +47,7 @@ final class TransactionBlock {
   private final SessionNameResolver names;
   private final KeyOutcomes outcomes;
   private final Function<StatementRequest, StatementReply> job;
+  private final HeldRows.Session holder;
   private final WorkspaceSlot workspace;
   private State state = State.NONE;
   private TransactionWrites writes;
@@ -78,15 +79,17 @@ final class TransactionBlock {
       SessionSettings settings,
       SessionNameResolver names,
       KeyOutcomes outcomes,
-      Function<StatementRequest, StatementReply> job) {
+      Function<StatementRequest, StatementReply> job,
+      HeldRows.Session holder) {
     this.user = user;
     this.executor = executor;
     this.settings = settings;
     this.names = names;
     this.outcomes = outcomes;
     this.job = job;
+    this.holder = holder;
     this.workspace = new WorkspaceSlot(executor);
-    this.writes = new TransactionWrites(outcomes, workspace, job);
+    this.writes = new TransactionWrites(outcomes, workspace, job, holder);
   }
 
   boolean isOpen() {
@@ -252,6 +255,7 @@ final class TransactionBlock {
   /** Commits what a message has done, unless it is within a BEGIN. */
   void endMessage() {
     isInFirstBatch = false;
+    writes.noteNoLateKey();
     if (state == State.NONE || state == State.IMPLICIT) {
       commit();
     }
@@ -526,14 +530,26 @@ final class TransactionBlock {
 
     hasRun = false;
     snapshot = Optional.empty();
-    writes = new TransactionWrites(outcomes, workspace, job);
+    writes = new TransactionWrites(outcomes, workspace, job, holder);
     if (!committed) {
       onRollback.accept(positionAtStart);
     }
     positionAtStart = position;
   }
 
-  long savepointBytes() {
-    return writes.changes().savepointBytes();
+  boolean holdsRows() {
+    return !writes.held().isEmpty();
+  }
+
+  /** Writes the rows of INSERTs that have been answered without a job. */
+  void writeHeldRows() {
+    if (!hasFailed()) {
+      writes.held().endSeries();
+    }
+  }
+
+  /** About the memory that its savepoints and its held rows take. */
+  long bytes() {
+    return writes.changes().savepointBytes() + writes.held().bytes();
   }
 }

@@ -24,6 +24,7 @@ final class TransactionFingerprint {
   private final Statements writes = new Statements();
   private final Statements queries = new Statements();
   private final Map<String, String> parameterTypes = new HashMap<>();
+  private boolean isNeeded = true;
 
   private static final class Statements {
     final Hasher texts = Hashing.sha256().newHasher();
@@ -31,6 +32,11 @@ final class TransactionFingerprint {
     DeclaredTypes declared = DeclaredTypes.NONE;
     Optional<SubmissionFingerprint> only = Optional.empty();
     int count;
+  }
+
+  /** Says that no key will name the transaction, so that its statements need not be hashed. */
+  void onlyCount() {
+    isNeeded = false;
   }
 
   boolean isEmpty() {
@@ -94,6 +100,10 @@ final class TransactionFingerprint {
   }
 
   private void add(Statements all, StatementRequest request) {
+    if (!isNeeded) {
+      all.count++;
+      return;
+    }
     SubmissionFingerprint own = JobSubmissionCodec.fingerprint(request, Optional.empty());
     all.texts.putUnencodedChars(own.statement() + own.data().orElse(""));
     all.contexts.putUnencodedChars(own.context().orElse("") + ";");

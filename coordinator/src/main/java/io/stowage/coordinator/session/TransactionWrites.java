@@ -29,6 +29,7 @@ import java.util.function.Function;
 final class TransactionWrites {
   private final KeyOutcomes outcomes;
   private final TransactionWorkspace workspace;
+  private final HeldRows held;
   private TransactionFingerprint fingerprint = new TransactionFingerprint();
 
   /** The key as the client set it, and how many have been made of it. */
@@ -59,9 +60,17 @@ final class TransactionWrites {
   private Optional<StowageException> recoverableError = Optional.empty();
 
   TransactionWrites(
-      KeyOutcomes outcomes, WorkspaceSlot slot, Function<StatementRequest, StatementReply> job) {
+      KeyOutcomes outcomes,
+      WorkspaceSlot slot,
+      Function<StatementRequest, StatementReply> job,
+      HeldRows.Session session) {
     this.outcomes = outcomes;
     this.workspace = new TransactionWorkspace(slot, new TransactionChanges(), job);
+    this.held = new HeldRows(session, workspace);
+  }
+
+  HeldRows held() {
+    return held;
   }
 
   TransactionChanges changes() {
@@ -99,6 +108,13 @@ final class TransactionWrites {
       key = givenKey;
     }
     return isGranted;
+  }
+
+  /** Says that it is too late for {@link #adoptLate}, if the transaction has started. */
+  void noteNoLateKey() {
+    if (hasStarted() && givenKey.isEmpty()) {
+      fingerprint.onlyCount();
+    }
   }
 
   /**
@@ -180,8 +196,8 @@ final class TransactionWrites {
       key.ifPresent(_ -> fingerprint.addQuery(request));
       return own.query(request);
     }
-    if (request.gathered().isPresent()) {
-      return new GatheredWriteRunner(workspace, fingerprint, own).run(request);
+    if (HeldRows.mayContinue(statement)) {
+      return new GatheredWriteRunner(workspace, fingerprint, own, held).run(request);
     }
     StatementReply reply = own.write(request, fingerprint.addWrite(request, own));
 
@@ -190,6 +206,7 @@ final class TransactionWrites {
 
   /** {@code settings} are those of the session. */
   void commit(JobSettings settings) {
+    held.endSeries();
     if (earlierFailure().isPresent()) {
       // Its client has taken that for an error of single statements, and returned to savepoints.
       throw earlierFailure().get();

@@ -346,7 +346,10 @@ public record PlanningSnapshot(
       throw new StowageException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied to see a plan that reads \"%s\" through a view or for a key; that takes SELECT on it"
-              .formatted(ExternalTableName.parse(closed.getFirst()).map(ExternalTableName::function).orElse(closed.getFirst())));
+              .formatted(
+                  ExternalTableName.parse(closed.getFirst())
+                      .map(ExternalTableName::function)
+                      .orElse(closed.getFirst())));
     }
   }
 

@@ -17,6 +17,7 @@ import io.stowage.coordinator.external.ExternalSink;
 import io.stowage.coordinator.external.NightListing;
 import io.stowage.coordinator.progress.PlanReport;
 import io.stowage.coordinator.reply.ResultFormat;
+import io.stowage.coordinator.request.GatheredWrite;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.systemtables.ConstantQueryEvaluator;
 import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
@@ -39,6 +40,7 @@ import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.sql.analyzer.GivenRows;
 import io.stowage.sql.analyzer.RandomValuePlanner;
 import io.stowage.sql.bind.GatheredWriteQuery;
 import io.stowage.sql.statement.SqlStatement;
@@ -274,14 +276,17 @@ public final class StatementPlanner {
   }
 
   private LogicalQuery bindInGroup(SqlStatement.Planned statement, StatementRequest request) {
+    Optional<GivenRows> held = request.gathered().flatMap(GatheredWrite::rows);
     gathered =
         request
             .gathered()
+            .filter(_ -> held.isEmpty())
             .flatMap(
                 write -> GatheredWriteQuery.of(snapshot.binder(), statement, write.executions()));
     LogicalQuery bound =
         gathered
             .map(GatheredWriteQuery::query)
+            .or(() -> held.map(rows -> snapshot.binder().bindWithRows(statement, rows)))
             .orElseGet(() -> new MaterializedViews(snapshot).bind(statement, request.parameters()));
     snapshot.claimed().ifPresent(target -> target.requireEntitled(statement, snapshot, catalog));
 

@@ -106,7 +106,10 @@ class ColdYearsTest extends ExternalFilesTestBase {
     SessionTestClient reader = cluster.first().connect("reader");
     assertThat(reader.run("SELECT count(*) FROM all_years")).isEqualTo("1810");
     assertThat(reader.run("SELECT count(*) FROM few WHERE 1 / (id - 11) <= 0")).isEqualTo("10");
-    assertThat(reader.error("EXPLAIN SELECT * FROM few")).startsWith("42501").contains("read_parquet").doesNotContain("0view", "/cold");
+    assertThat(reader.error("EXPLAIN SELECT * FROM few"))
+        .startsWith("42501")
+        .contains("read_parquet")
+        .doesNotContain("0view", "/cold");
     assertThat(reader.error(at("SELECT * FROM few, read_parquet('@/cold')"))).startsWith("42501");
     assertThat(reader.error(at("SELECT * FROM few, read_parquet('@/cold', \"0view\" => 'few')")))
         .startsWith("22023");
@@ -164,7 +167,9 @@ class ColdYearsTest extends ExternalFilesTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"read_parquet('@/cold')", "read_postgres('ops', 't')"})
   void aQueryOfTheCatalogsSaysThatItReadsNoSource(String call) {
-    assertThat(error("SELECT * FROM pg_class, " + call)).startsWith("0A000").contains("two queries");
+    assertThat(error("SELECT * FROM pg_class, " + call))
+        .startsWith("0A000")
+        .contains("two queries");
   }
 
   @Test

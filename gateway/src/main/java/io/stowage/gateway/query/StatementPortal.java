@@ -103,8 +103,13 @@ final class StatementPortal implements AutoCloseable {
    * may write must wait for Execute.
    */
   void describe() throws IOException {
+    // A write has no fields, so amid a batch it is not worth a call of the catalog.
     Optional<List<ResultColumn>> result =
-        isQuery() ? fields() : connection.describe(prepared, false).result();
+        isQuery()
+            ? fields()
+            : client.session().holdsRows() && mayBeGathered()
+                ? Optional.empty()
+                : connection.describe(prepared, false).result();
     prepared.announce(result, formats, client.out());
   }
 

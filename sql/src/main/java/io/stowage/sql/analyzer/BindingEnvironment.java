@@ -83,6 +83,11 @@ public record BindingEnvironment(
     return new Literal(new Value.Whole(micros), DataType.TIMESTAMPTZ);
   }
 
+  /** Present if an INSERT is to write other rows than those of its VALUES. */
+  Optional<GivenRows> givenRows() {
+    return parameters instanceof GivenRows rows ? Optional.of(rows) : Optional.empty();
+  }
+
   /** Present if several executions of a write are bound at once. */
   Optional<GatheredParameters> gathered() {
     return parameters instanceof GatheredParameters all ? Optional.of(all) : Optional.empty();

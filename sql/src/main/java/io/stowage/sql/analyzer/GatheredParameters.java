@@ -157,7 +157,7 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
         : exprs.stream().map(GatheredParameters::folded).toList();
   }
 
-  private static Expr folded(Expr expr) {
+  static Expr folded(Expr expr) {
     if (!(expr instanceof FunctionCall call)) {
       return expr;
     }
@@ -202,7 +202,7 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
   }
 
   /** Drivers declare the narrowest integer that holds each value. */
-  private static boolean isAlike(DataType first, DataType other) {
+  static boolean isAlike(DataType first, DataType other) {
     return first.equals(other) || (first.isInteger() && other.isInteger());
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.LogicalPlan;
@@ -193,6 +194,11 @@ record QueryBinder(StatementBindingContext context) {
   }
 
   private BoundQuery values(QueryBody.ValuesList values, NameScope outer, List<Field> targets) {
+    if (context.environment.givenRows().isPresent()) {
+      LogicalPlan given = context.environment.givenRows().get().table(context.ids, targets);
+      List<Column> columns = given.columns();
+      return insertedRows(given, columns.subList(0, columns.size() - 1), targets);
+    }
     if (context.environment.gathered().isPresent()) {
       return gatheredValues(values, outer, targets, context.environment.gathered().get());
     }
@@ -258,7 +264,12 @@ record QueryBinder(StatementBindingContext context) {
                                     values.rows().get(number).fields().get(cell), targets.get(cell))
                                 .value()))
             .toList();
-    LogicalPlan table = gathered.takeTable(context.ids);
+    return insertedRows(gathered.takeTable(context.ids), row, targets);
+  }
+
+  /** The last column of {@code table} is each row's position. */
+  private BoundQuery insertedRows(
+      LogicalPlan table, List<? extends Expr> row, List<Field> targets) {
     LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, table);
     List<BoundExpression> fields = new ArrayList<>();
     for (Expr cell : row) {
@@ -269,7 +280,7 @@ record QueryBinder(StatementBindingContext context) {
     fields.add(BoundExpression.of(table.columns().getLast()));
     return BoundQuery.orderedByRest(
         new RelationPlan(plan.build(), fields),
-        IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList(),
+        IntStream.rangeClosed(1, row.size()).mapToObj(i -> "column" + i).toList(),
         RelationOrder.Ties.NONE);
   }
 }

@@ -45,6 +45,11 @@ public final class GatheredWriteQuery {
 
   /** Whether a statement has a form whose executions may be gathered. */
   public static boolean accepts(SqlStatement statement) {
+    return readsOnlyItsTarget(statement) && ((SqlStatement.Planned) statement).parameters() > 0;
+  }
+
+  /** Whether it is a write without a source, a subquery or a function of a user's. */
+  static boolean readsOnlyItsTarget(SqlStatement statement) {
     List<SqlToken> tokens =
         switch (statement) {
           case SqlStatement.Insert insert -> insert.query().tokens();
@@ -52,9 +57,7 @@ public final class GatheredWriteQuery {
               change.body().tokens();
           default -> List.of();
         };
-    if (tokens.isEmpty()
-        || ((SqlStatement.Planned) statement).parameters() == 0
-        || !statement.changes().containsAll(statement.reads())) {
+    if (tokens.isEmpty() || !statement.changes().containsAll(statement.reads())) {
       return false;
     }
     long queries = tokens.stream().filter(token -> token.isOneOf(QUERY_WORDS)).count();
@@ -87,7 +90,7 @@ public final class GatheredWriteQuery {
   }
 
   /** For each parameter, a value that its place gives a type, if any execution has one. */
-  private static List<ParameterValue> leastTyped(List<List<ParameterValue>> executions) {
+  static List<ParameterValue> leastTyped(List<List<ParameterValue>> executions) {
     return IntStream.range(0, executions.getFirst().size())
         .mapToObj(
             index ->
@@ -103,7 +106,7 @@ public final class GatheredWriteQuery {
         .toList();
   }
 
-  private static Optional<QueryBody.ValuesList> valuesOf(SqlStatement write) {
+  static Optional<QueryBody.ValuesList> valuesOf(SqlStatement write) {
     Optional<QueryExpression> query =
         write instanceof SqlStatement.Insert insert
             ? Optional.of(insert.query().syntax())

@@ -23,6 +23,7 @@ import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.analyzer.GatheredParameters;
+import io.stowage.sql.analyzer.GivenRows;
 import io.stowage.sql.analyzer.UniqueKeyEffects;
 import io.stowage.sql.analyzer.UntypedReadings;
 import io.stowage.sql.lexer.SqlToken;
@@ -97,6 +98,11 @@ public record StatementBinder(
     return PlanningClock.timed(() -> normalized(statement, parameters));
   }
 
+  /** Likewise, for an INSERT that is to write these rows in place of its VALUES. */
+  public LogicalQuery bindWithRows(SqlStatement.Planned insert, GivenRows rows) {
+    return PlanningClock.timed(() -> normalized(plan(insert, rows)));
+  }
+
   private LogicalQuery normalized(SqlStatement.Planned statement, List<ParameterValue> parameters) {
     return normalized(planWithOneTypeEach(statement, parameters));
   }
@@ -140,6 +146,9 @@ public record StatementBinder(
 
   /** Whether each parameter is read as one type, so that its values can be bound as they are. */
   boolean readsEachAsOneType(SqlStatement.Planned statement, List<ParameterValue> parameters) {
+    if (parameters.stream().allMatch(parameter -> untypedText(parameter).isEmpty())) {
+      return true;
+    }
     UntypedReadings readings = new UntypedReadings(false);
     var _ =
         ExampleConstants.describing(
@@ -151,18 +160,21 @@ public record StatementBinder(
       List<ParameterValue> parameters, UntypedReadings readings, boolean withValues) {
     List<BoundExpression> terms = new ArrayList<>();
     for (ParameterValue parameter : parameters) {
-      Optional<String> text =
-          switch (parameter) {
-            case ParameterValue.Untyped untyped -> untyped.text();
-            case ParameterValue.Described described -> Optional.of(described.text());
-            default -> Optional.empty();
-          };
+      Optional<String> text = untypedText(parameter);
       terms.add(
           text.isPresent()
               ? readings.parameter(terms.size(), text.filter(_ -> withValues))
               : term(parameter));
     }
     return terms;
+  }
+
+  private static Optional<String> untypedText(ParameterValue parameter) {
+    return switch (parameter) {
+      case ParameterValue.Untyped untyped -> untyped.text();
+      case ParameterValue.Described described -> Optional.of(described.text());
+      default -> Optional.empty();
+    };
   }
 
   /** Those that a later use has left, and those that a change of columns has. */

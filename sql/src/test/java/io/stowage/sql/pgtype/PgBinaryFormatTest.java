@@ -46,7 +46,8 @@ class PgBinaryFormatTest {
                 PgBaseType.INT4.type().array(),
                 ByteBuffer.wrap(
                     HexFormat.of()
-                        .parseHex("00000001000000000000001700000001" + index + "0000000400000007")));
+                        .parseHex(
+                            "00000001000000000000001700000001" + index + "0000000400000007")));
     assertThat(UTF_8.decode(read.apply("00000001")).toString()).isEqualTo("{7}");
     assertThatThrownBy(() -> read.apply(first))
         .hasFieldOrPropertyWithValue("state", SqlState.FEATURE_NOT_SUPPORTED);

@@ -99,4 +99,18 @@ final class LayoutClauseParser {
         ? tokens.list(() -> UntypedConstant.parse(tokens))
         : List.of(UntypedConstant.parse(tokens));
   }
+
+  /** The clauses, after PostgreSQL's options for a table's storage. */
+  LayoutClauses afterStorageOptions() {
+    if (tokens.accept("with")) {
+      // Parameters such as fillfactor only tune PostgreSQL's storage.
+      tokens.takeParenthesized();
+    }
+    if (tokens.accept("on", "commit") && !tokens.accept("preserve", "rows")) {
+      throw tokens
+          .peek()
+          .unsupported("ON COMMIT, other than PRESERVE ROWS,", "drop the table yourself");
+    }
+    return clauses();
+  }
 }

@@ -2,6 +2,7 @@ package io.stowage.sql.statement;
 
 import io.stowage.model.type.SqlTimeZone;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.syntax.QueryExpression;
 import java.util.List;
@@ -69,5 +70,10 @@ public final class LazilyParsedQuery {
       parsed = query;
     }
     return query;
+  }
+
+  /** The query that is the rest of a statement. */
+  static LazilyParsedQuery ofRest(TokenCursor tokens) {
+    return new LazilyParsedQuery(tokens.takeUntil(_ -> false));
   }
 }

@@ -1,6 +1,5 @@
 package io.stowage.sql.statement;
 
-import com.google.common.collect.Sets;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.StoredObject;
@@ -18,9 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One parsed statement. Column names are kept as tokens, so that errors can point at them. */
@@ -422,35 +419,7 @@ public sealed interface SqlStatement {
 
   /** The table that running this statement creates, changes or drops. */
   default Optional<String> writes() {
-    return switch (this) {
-      case CreateTable create -> Optional.of(create.table());
-      case CreateTableAs create -> Optional.of(create.table());
-      case CreateTableFrom create -> create.definition().writes();
-      case Insert insert -> Optional.of(insert.table());
-      case ChangeRows change -> Optional.of(change.table());
-      case Truncate truncate -> Optional.of(truncate.table());
-      case Several several -> several.parts().getFirst().writes();
-      case ChangeIndex change -> Optional.of(change.index());
-      case CopyIn copy -> Optional.of(copy.table());
-      case CopyFromFiles copy -> Optional.of(copy.table());
-      case DropTable drop -> Optional.of(drop.table());
-      case CreateView create -> Optional.of(create.view());
-      case ChangeSchema change -> change.command().objects().stream().findFirst();
-      case Savepoint _ -> Optional.empty();
-      case SetLayout alter -> Optional.of(alter.table());
-      case AlterColumns alter -> Optional.of(alter.table());
-      case SplitLargePartitions alter -> Optional.of(alter.table());
-      case ReplaceSubpartition alter -> Optional.of(alter.table());
-      case SplitPartition alter -> Optional.of(alter.table());
-      case Regroup alter -> Optional.of(alter.table());
-      case CompactTable alter -> Optional.of(alter.table());
-      case ChangeSecondLayout alter -> Optional.of(alter.table());
-      case CopyToLocation _, WriteToIceberg _ -> Optional.empty();
-      case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
-      case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _, CallNight _ ->
-          Optional.empty();
-      case Administer _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ -> Optional.empty();
-    };
+    return TouchedTables.written(this);
   }
 
   /** The existing table that running this statement may put new values into. */
@@ -475,46 +444,7 @@ public sealed interface SqlStatement {
 
   /** The tables whose rows it reads. */
   default Set<String> reads() {
-    return switch (this) {
-      case Select select -> select.query().tables();
-      case CreateTableAs create -> create.query().tables();
-      case Insert insert -> insert.query().tables();
-      case CopyOut copy -> copy.query().tables();
-      case ChangeRows change ->
-          Stream.concat(Stream.of(change.table()), change.body().parsed().tables().stream())
-              .collect(Collectors.toCollection(TreeSet::new));
-      case Truncate _, Several _, ChangeIndex _ -> Set.of();
-      case CreateTable create ->
-          create.elements().likes().stream()
-              .map(TableElements.Like::table)
-              .collect(Collectors.toSet());
-      case CopyToLocation copy -> copy.query().tables();
-      case CreateView create ->
-          create
-              .function()
-              .<Set<String>>map(function -> new TreeSet<>(function.references().values()))
-              .orElseGet(create.query()::tables);
-      case ChangeSchema change -> change.command().reads().map(Set::of).orElse(Set.of());
-      case Savepoint _ -> Set.of();
-      case WriteToIceberg iceberg -> iceberg.write().reads();
-      case SetLayout alter -> Set.of(alter.table());
-      case AlterColumns alter -> alter.changesTypes() ? Set.of(alter.table()) : Set.of();
-      case SplitLargePartitions alter -> Set.of(alter.table());
-      case ReplaceSubpartition alter ->
-          Sets.union(Set.of(alter.table()), alter.newRows().map(Insert::reads).orElse(Set.of()));
-      case SplitPartition alter -> Set.of(alter.table());
-      case Regroup alter ->
-          Set.copyOf(List.of(alter.table(), alter.partner().orElse(alter.table())));
-      case CompactTable alter -> Set.of(alter.table());
-      case AddLayout add when add.join().isPresent() ->
-          Set.copyOf(List.of(add.table(), add.join().get().partner()));
-      case ChangeSecondLayout alter -> Set.of(alter.table());
-      case Explain explain -> explain.statement().reads();
-      case CreateTableFrom _, CopyIn _, CopyFromFiles _, DropTable _ -> Set.of();
-      case Administer _, SetSetting _, ResetSetting _ -> Set.of();
-      case ShowSetting _, CallNight _, Begin _, Commit _, Rollback _, OnConnection _, Empty _ ->
-          Set.of();
-    };
+    return TouchedTables.read(this);
   }
 
   /** The tables, views and schemas that running it changes, if only in their owners or grants. */

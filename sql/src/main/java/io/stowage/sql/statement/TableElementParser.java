@@ -74,4 +74,9 @@ record TableElementParser(TokenCursor tokens) {
     }
     return name;
   }
+
+  /** The names in parentheses that come next, if any do. */
+  static List<SqlToken> optionalNames(TokenCursor tokens) {
+    return tokens.peek().is("(") ? distinctNames(tokens) : List.of();
+  }
 }

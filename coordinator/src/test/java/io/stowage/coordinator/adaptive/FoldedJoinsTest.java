@@ -3,12 +3,14 @@ package io.stowage.coordinator.adaptive;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.coordinator.adaptive.PlanRunnerFixture.FinishedJob;
+import io.stowage.model.plan.Fold;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.transform.TransformationMode;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,5 +51,24 @@ class FoldedJoinsTest {
                   .formatted(results, join));
       assertThat(job.executed().measured().values()).allMatch(size -> size.rows() < 400_000);
     }
+  }
+
+  @Test
+  void nothingIsFoldedWhereSeveralColumnsAreUniqueTogether() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE rates PARTITIONED BY HASH (amount) SORTED BY (amount, kind) AS SELECT i / 5 AS amount, i % 5 AS kind FROM generate_series(0, 4999) g(i)");
+    String query = "SELECT count(*) FROM invoices JOIN rates USING (%s)";
+
+    assertThat(folds(query.formatted("amount"))).isTrue();
+    assertThat(folds(query.formatted("amount, kind"))).isFalse();
+  }
+
+  private boolean folds(String query) throws InterruptedException {
+    return fixture
+        .runWithinBound(query)
+        .executed()
+        .plan()
+        .nodes()
+        .anyMatch(node -> node.operator() instanceof Fold);
   }
 }

@@ -52,11 +52,7 @@ record RepeatedKeys(PlannerTableView tables, Map<Integer, LogicalPlan> shared) {
     RowSizeAndCancellationGuard.checkCancelled();
     return depth > 0
         && switch (plan.operator()) {
-          case Scan scan -> {
-            OutputEstimate rows = tables.storedRowsOf(scan);
-            yield rows.groups(scan.columns().stream().filter(columns::contains).toList())
-                >= LEAST_VALUES_PER_ROW * rows.rows();
-          }
+          case Scan scan -> holdUniqueKey(columns, scan) || haveManyValues(columns, scan);
           case MaterializedScan scan -> {
             LogicalPlan source = shared.get(scan.outputId());
             yield source != null
@@ -97,6 +93,24 @@ record RepeatedKeys(PlannerTableView tables, Map<Integer, LogicalPlan> shared) {
           case RecursiveRows _, Expand _, Unnest _, UnionAll _, ResultSink _, LogicalWrite _ ->
               false;
         };
+  }
+
+  /**
+   * Estimates never find several columns unique together. No answer depends on a guess, so every
+   * planner may use the table's keys for it.
+   */
+  private boolean holdUniqueKey(Set<Column> columns, Scan scan) {
+    return tables.tables().get(scan.table()).uniqueKeys().stream()
+        .anyMatch(
+            key ->
+                key.stream()
+                    .allMatch(field -> scan.columnOf(field).filter(columns::contains).isPresent()));
+  }
+
+  private boolean haveManyValues(Set<Column> columns, Scan scan) {
+    OutputEstimate rows = tables.storedRowsOf(scan);
+    return rows.groups(scan.columns().stream().filter(columns::contains).toList())
+        >= LEAST_VALUES_PER_ROW * rows.rows();
   }
 
   /** Whether the columns tell one side's rows apart, and each of those has one partner at most. */

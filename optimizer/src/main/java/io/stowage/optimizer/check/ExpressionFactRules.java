@@ -27,7 +27,7 @@ final class ExpressionFactRules {
     addSame(column, value, facts);
     List<Column> alternatives = new ArrayList<>();
     if (collectAlternatives(value, alternatives) && alternatives.size() > 1) {
-      facts.wholeOf(alternatives).ifPresent(whole -> facts.addEquality(column, whole));
+      facts.wholesOf(alternatives).forEach(whole -> facts.addEquality(column, whole));
     }
   }
 

@@ -129,16 +129,16 @@ final class VerifiedFacts {
   }
 
   /**
-   * A column that each of these equals unless it is NULL, and that is NULL only if they all are.
+   * The columns that each of these equals unless it is NULL, and that are NULL only if they all are.
    */
-  Optional<ColumnOrLiteral> wholeOf(List<Column> columns) {
+  List<ColumnOrLiteral> wholesOf(List<Column> columns) {
     BitSet nullWithAll = spread(variables.of(columns), true);
     columns.forEach(column -> nullWithAll.and(spread(just(variables.of(column)), false)));
     return nullWithAll.stream()
         .mapToObj(variables::operand)
         .flatMap(Optional::stream)
         .filter(Column.class::isInstance)
-        .findFirst();
+        .toList();
   }
 
   /** These variables, their equals, and the wholes of which they are both halves or else one. */

@@ -214,6 +214,31 @@ class KnownWrongPlansTest {
         p.node(new HashJoin(join, JoinSide.RIGHT), "hash(e)/4", padded, byK("d")));
   }
 
+  @Test
+  void equalKeysOfAFullJoinAreMergedUnderBothNames() {
+    PhysicalPlan left = p.filter(p.test("ak", EQUAL, "aj"), "hash(ak)/4", byK("a"));
+    Join join =
+        new Join(
+            JoinKind.FULL,
+            List.of(
+                new Join.Key(p.column("ak"), p.column("bk"), false, Optional.of(p.column("e"))),
+                new Join.Key(p.column("aj"), p.column("bk"), false, Optional.of(p.column("f")))),
+            Literal.TRUE,
+            p.columns("aj, av, bk"));
+    for (String claim : List.of("hash(e)/4", "hash(f)/4")) {
+      PhysicalPlan full = p.node(new HashJoin(join, JoinSide.RIGHT), claim, left, byK("b"));
+      Function<String, PhysicalPlan> coalescing =
+          name ->
+              p.compute(
+                  p.column("c"),
+                  FunctionCall.of(COALESCE, DataType.BIGINT, p.column(name), p.column("bk")),
+                  "hash(c)/4",
+                  full);
+      p.accepts(coalescing.apply("aj"));
+      p.rejects("Project", CLAIM, coalescing.apply("av"));
+    }
+  }
+
   private MergeJoin mergedAsE(
       String leftKey, String rightKey, PhysicalPlan left, PhysicalPlan right) {
     Join join = p.on(JoinKind.FULL, leftKey + " = " + rightKey, left, right);

@@ -25,3 +25,14 @@ A merge join returned its unmatched right rows after each batch of that input. I
 - **DISTINCT ON** under a declared layout was refused, because its ORDER BY was taken for the table's. Without a declared layout it still is, since a table that was made with ORDER BY is promised to keep it.
 - **A shared WITH query** got the layout that its readers voted for at any price, so two million rows were repartitioned to lay out a thousand results. It now gets it only if that costs less than the readers' own exchanges and sorts.
 - **Integers compared as text** are compared as integers. `md5` and `coalesce(id, -1)` on both sides still shuffle: the first is not injective by definition, and the second matches NULL with -1.
+
+## The four jobs that still shuffle
+| Job | By hand | Why no rule does that |
+|---|---|---|
+| DISTINCT ON with ORDER BY and no declared layout, over a table and over a union | QUALIFY, or a declared layout, moves nothing. | The output would no longer be in the order that was asked for. |
+| `coalesce(id, -1)` on both sides | `IS NOT DISTINCT FROM` moves nothing, and keeps the layout. | It differs if one side has NULL and the other -1. Statistics can exclude that, but the checker sees only the rewritten plan, and would not tie it to the tables' versions. That is the next thing to build. |
+| `md5(id::text)` on both sides | Comparing the ids moves nothing. | It differs if two ids collide, which among 2^64 values cannot be excluded. |
+
+## A right plan that the checker refused
+In `a.x = b.k AND a.y = b.k` with equal `x` and `y`, a `coalesce` equals the merged values of both keys. The checker took the first, and a re-plan had been routed by the second, so the job failed with an internal error.
+The layout fuzzer found it once in about 13,000 jobs. The checker now takes all of them.

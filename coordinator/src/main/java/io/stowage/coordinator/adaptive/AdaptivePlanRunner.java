@@ -176,7 +176,8 @@ public final class AdaptivePlanRunner {
   }
 
   /** Runs waves up to a last stage. {@code kept} are outputs that only later plans will read. */
-  private StageExecution runUntil(MidQueryReplanner replanner, Predicate<StageExecution> isLast, Set<Integer> kept)
+  private StageExecution runUntil(
+      MidQueryReplanner replanner, Predicate<StageExecution> isLast, Set<Integer> kept)
       throws InterruptedException {
     var waves = new WavePlanner(attempt, keysFirst, ofJob, replanner);
     ShuffleBudget budget = accounts.budget();
@@ -262,7 +263,8 @@ public final class AdaptivePlanRunner {
   }
 
   /** Gives up the running stages whose rows could only meet an input that has turned out empty. */
-  private void stopStages(Set<PhysicalPlan> needless, JobPlan plan, Set<Integer> kept) throws InterruptedException {
+  private void stopStages(Set<PhysicalPlan> needless, JobPlan plan, Set<Integer> kept)
+      throws InterruptedException {
     for (int i = 0; i < running.size(); i++) {
       StageExecution stage = running.get(i);
       if (!listener.reads(stage.id())
@@ -318,17 +320,23 @@ public final class AdaptivePlanRunner {
   private ExecutedPlan finish(StageExecution last) throws InterruptedException {
     ExecutedPlanOutput output = new LastStageOutput(data, dispatcher).of(last);
     return new ExecutedPlan(
-        output, ofJob.plan(), accounts.budget().measured(), jobMetrics(last), accounts.bytesGivenUp());
+        output,
+        ofJob.plan(),
+        accounts.budget().measured(),
+        jobMetrics(last),
+        accounts.bytesGivenUp());
   }
 
   private JobMetrics jobMetrics(StageExecution last) {
-    List<PhysicalOperator> operators =
-        ofJob.plan().nodes().map(PhysicalPlan::operator).toList();
+    List<PhysicalOperator> operators = ofJob.plan().nodes().map(PhysicalPlan::operator).toList();
     return new JobMetrics(
         0,
         ofJob.time().toMillis(),
         0,
-        accounts.counters().plus(dispatcher.relayed()).withShuffledBytes(accounts.budget().shuffledBytes()),
+        accounts
+            .counters()
+            .plus(dispatcher.relayed())
+            .withShuffledBytes(accounts.budget().shuffledBytes()),
         accounts.naiveBytes(),
         accounts.excessBytes() + dispatcher.repeatedBytes(),
         0,

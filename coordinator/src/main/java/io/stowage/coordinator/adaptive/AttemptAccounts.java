@@ -71,7 +71,9 @@ final class AttemptAccounts {
   boolean admit(FragmentDecision.Launch launch, MidQueryReplanner job, List<PhysicalPlan> others)
       throws InterruptedException {
     return guard.isEmpty()
-        || guard.get().admit(launch, budget.moved(launch.stage(), launch.assignments()), job, others);
+        || guard
+            .get()
+            .admit(launch, budget.moved(launch.stage(), launch.assignments()), job, others);
   }
 
   /** Counts an input's rows where they are, to prove that the naive plan moves so many bytes. */

@@ -129,7 +129,8 @@ final class VerifiedFacts {
   }
 
   /**
-   * The columns that each of these equals unless it is NULL, and that are NULL only if they all are.
+   * The columns that each of these equals unless it is NULL, and that are NULL only if they all
+   * are.
    */
   List<ColumnOrLiteral> wholesOf(List<Column> columns) {
     BitSet nullWithAll = spread(variables.of(columns), true);

@@ -39,7 +39,8 @@ record AlterTableParser(TokenCursor tokens, String text) {
           table,
           value,
           Optional.of(
-              new SqlStatement.Insert(text, table, List.of(), LazilyParsedQuery.ofRest(tokens), Optional.of(value))));
+              new SqlStatement.Insert(
+                  text, table, List.of(), LazilyParsedQuery.ofRest(tokens), Optional.of(value))));
     }
     if (tokens.accept("compact")) {
       Optional<String> layout =

@@ -21,11 +21,15 @@ record CopyStatementParser(TokenCursor tokens, String text) {
       return copyOut(selectFrom(name, columns));
     }
     if (tokens.peek().kind() == SqlToken.Kind.STRING) {
-      return new CopyFromFilesParser(tokens).parse(text, StatementParser.target(new TokenCursor(name)), columns);
+      return new CopyFromFilesParser(tokens)
+          .parse(text, StatementParser.target(new TokenCursor(name)), columns);
     }
     expectClient(tokens, "stdin");
     return new SqlStatement.CopyIn(
-        text, StatementParser.target(new TokenCursor(name)), columns, CopyOptionsParser.parse(tokens));
+        text,
+        StatementParser.target(new TokenCursor(name)),
+        columns,
+        CopyOptionsParser.parse(tokens));
   }
 
   private SqlStatement copyOut(LazilyParsedQuery query) {

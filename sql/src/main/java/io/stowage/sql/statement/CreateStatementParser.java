@@ -65,7 +65,8 @@ record CreateStatementParser(TokenCursor tokens, String text, IcebergNameParser 
               orReplace ? NameResolution::foundOrCreated : NameResolution::created);
       List<SqlToken> columns = TableElementParser.optionalNames(tokens);
       tokens.expect("as");
-      return new SqlStatement.CreateView(text, view, orReplace, columns, LazilyParsedQuery.ofRest(tokens), Optional.empty());
+      return new SqlStatement.CreateView(
+          text, view, orReplace, columns, LazilyParsedQuery.ofRest(tokens), Optional.empty());
     }
     boolean materialized = !temporary && tokens.accept("materialized", "view");
     if (!temporary && !materialized && tokens.accept("function")) {
@@ -112,7 +113,13 @@ record CreateStatementParser(TokenCursor tokens, String text, IcebergNameParser 
     TableElementParser elementParser = new TableElementParser(tokens);
     if (elementParser.isAtElements()) {
       TableElements elements = elementParser.elements();
-      var definition = new SqlStatement.CreateTable(text, table, ifExists, elements, new LayoutClauseParser(tokens).afterStorageOptions());
+      var definition =
+          new SqlStatement.CreateTable(
+              text,
+              table,
+              ifExists,
+              elements,
+              new LayoutClauseParser(tokens).afterStorageOptions());
       if (!tokens.accept("from")) {
         return definition;
       }

@@ -151,7 +151,8 @@ public final class StatementParser {
       case "create" -> icebergNames.wrap(creation().create());
       case "copy" -> new CopyStatementParser(tokens, text).copy();
       case "drop" -> new SchemaStatementParser(tokens, text).drop();
-      case "alter" -> new SchemaStatementParser(tokens, text).alter(new AlterTableParser(tokens, text)::alter);
+      case "alter" ->
+          new SchemaStatementParser(tokens, text).alter(new AlterTableParser(tokens, text)::alter);
       case "comment" -> new SchemaStatementParser(tokens, text).comment();
       case "purge" -> new HistoryStatementParser(tokens, text).purge();
       case "undrop" -> new HistoryStatementParser(tokens, text).undrop();
@@ -179,7 +180,8 @@ public final class StatementParser {
     if (tokens.accept("as")) {
       tokens.name();
     }
-    List<SqlToken> columns = tokens.peek(1).isOneOf(QUERY_STARTS) ? List.of() : TableElementParser.optionalNames(tokens);
+    List<SqlToken> columns =
+        tokens.peek(1).isOneOf(QUERY_STARTS) ? List.of() : TableElementParser.optionalNames(tokens);
     List<SqlToken> query =
         tokens.takeUntil(
             token -> token.is("returning") && !tokens.peek(-1).isOneOf(Set.of("as", ".")));

@@ -37,10 +37,22 @@ final class TouchedTables {
       case SqlStatement.CompactTable alter -> Optional.of(alter.table());
       case SqlStatement.ChangeSecondLayout alter -> Optional.of(alter.table());
       case SqlStatement.CopyToLocation _, SqlStatement.WriteToIceberg _ -> Optional.empty();
-      case SqlStatement.Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
-      case SqlStatement.Select _, SqlStatement.CopyOut _, SqlStatement.SetSetting _, SqlStatement.ResetSetting _, SqlStatement.ShowSetting _, SqlStatement.CallNight _ ->
+      case SqlStatement.Explain explain ->
+          explain.analyze() ? explain.statement().writes() : Optional.empty();
+      case SqlStatement.Select _,
+          SqlStatement.CopyOut _,
+          SqlStatement.SetSetting _,
+          SqlStatement.ResetSetting _,
+          SqlStatement.ShowSetting _,
+          SqlStatement.CallNight _ ->
           Optional.empty();
-      case SqlStatement.Administer _, SqlStatement.Begin _, SqlStatement.Commit _, SqlStatement.Rollback _, SqlStatement.OnConnection _, SqlStatement.Empty _ -> Optional.empty();
+      case SqlStatement.Administer _,
+          SqlStatement.Begin _,
+          SqlStatement.Commit _,
+          SqlStatement.Rollback _,
+          SqlStatement.OnConnection _,
+          SqlStatement.Empty _ ->
+          Optional.empty();
     };
   }
 
@@ -64,14 +76,18 @@ final class TouchedTables {
               .function()
               .<Set<String>>map(function -> new TreeSet<>(function.references().values()))
               .orElseGet(create.query()::tables);
-      case SqlStatement.ChangeSchema change -> change.command().reads().map(Set::of).orElse(Set.of());
+      case SqlStatement.ChangeSchema change ->
+          change.command().reads().map(Set::of).orElse(Set.of());
       case SqlStatement.Savepoint _ -> Set.of();
       case SqlStatement.WriteToIceberg iceberg -> iceberg.write().reads();
       case SqlStatement.SetLayout alter -> Set.of(alter.table());
-      case SqlStatement.AlterColumns alter -> alter.changesTypes() ? Set.of(alter.table()) : Set.of();
+      case SqlStatement.AlterColumns alter ->
+          alter.changesTypes() ? Set.of(alter.table()) : Set.of();
       case SqlStatement.SplitLargePartitions alter -> Set.of(alter.table());
       case SqlStatement.ReplaceSubpartition alter ->
-          Sets.union(Set.of(alter.table()), alter.newRows().map(SqlStatement.Insert::reads).orElse(Set.of()));
+          Sets.union(
+              Set.of(alter.table()),
+              alter.newRows().map(SqlStatement.Insert::reads).orElse(Set.of()));
       case SqlStatement.SplitPartition alter -> Set.of(alter.table());
       case SqlStatement.Regroup alter ->
           Set.copyOf(List.of(alter.table(), alter.partner().orElse(alter.table())));
@@ -80,9 +96,20 @@ final class TouchedTables {
           Set.copyOf(List.of(add.table(), add.join().get().partner()));
       case SqlStatement.ChangeSecondLayout alter -> Set.of(alter.table());
       case SqlStatement.Explain explain -> explain.statement().reads();
-      case SqlStatement.CreateTableFrom _, SqlStatement.CopyIn _, SqlStatement.CopyFromFiles _, SqlStatement.DropTable _ -> Set.of();
-      case SqlStatement.Administer _, SqlStatement.SetSetting _, SqlStatement.ResetSetting _ -> Set.of();
-      case SqlStatement.ShowSetting _, SqlStatement.CallNight _, SqlStatement.Begin _, SqlStatement.Commit _, SqlStatement.Rollback _, SqlStatement.OnConnection _, SqlStatement.Empty _ ->
+      case SqlStatement.CreateTableFrom _,
+          SqlStatement.CopyIn _,
+          SqlStatement.CopyFromFiles _,
+          SqlStatement.DropTable _ ->
+          Set.of();
+      case SqlStatement.Administer _, SqlStatement.SetSetting _, SqlStatement.ResetSetting _ ->
+          Set.of();
+      case SqlStatement.ShowSetting _,
+          SqlStatement.CallNight _,
+          SqlStatement.Begin _,
+          SqlStatement.Commit _,
+          SqlStatement.Rollback _,
+          SqlStatement.OnConnection _,
+          SqlStatement.Empty _ ->
           Set.of();
     };
   }

@@ -9,6 +9,7 @@ import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
@@ -77,80 +78,30 @@ public record Table(
   }
 
   public Table withFields(List<Field> others) {
-    return new Table(
-        name,
-        others,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics,
-        secondLayouts,
-        constraints,
-        recipe,
-        unordered);
+    return changed(draft -> draft.fields = others);
   }
 
   /** This version as if it had another layout. */
   public Table with(Layout other) {
-    return new Table(
-        name,
-        fields,
-        other,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics,
-        secondLayouts,
-        constraints,
-        recipe,
-        unordered);
+    return changed(draft -> draft.layout = other);
   }
 
   /** The same definition and rows, as a new layout version and data version. */
   public Table atVersion(long version) {
-    return new Table(
-        name,
-        fields,
-        layout,
-        version,
-        version,
-        uniqueKeys,
-        statistics,
-        secondLayouts,
-        constraints,
-        Optional.empty(),
-        unordered);
+    return changed(
+        draft -> {
+          draft.layoutVersion = version;
+          draft.dataVersion = version;
+          draft.recipe = Optional.empty();
+        });
   }
 
   public Table withStatistics(TableStatistics other) {
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        other,
-        secondLayouts,
-        constraints,
-        recipe,
-        unordered);
+    return changed(draft -> draft.statistics = other);
   }
 
   public Table withUniqueKeys(List<List<Integer>> others) {
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        others,
-        statistics,
-        secondLayouts,
-        constraints,
-        recipe,
-        unordered);
+    return changed(draft -> draft.uniqueKeys = others);
   }
 
   /**
@@ -167,50 +118,22 @@ public record Table(
                         || key.fields().stream()
                             .allMatch(field -> statistics.ofField(field).nulls() == 0))
             .map(TableConstraint::fields);
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        others.isEmpty()
-            ? uniqueKeys
-            : Stream.concat(uniqueKeys.stream(), declared).distinct().toList(),
-        statistics,
-        secondLayouts,
-        others,
-        recipe,
-        unordered);
+    return changed(
+        draft -> {
+          draft.uniqueKeys =
+              others.isEmpty()
+                  ? uniqueKeys
+                  : Stream.concat(uniqueKeys.stream(), declared).distinct().toList();
+          draft.constraints = others;
+        });
   }
 
   public Table withRecipe(Optional<Recipe> other) {
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics,
-        secondLayouts,
-        constraints,
-        other,
-        unordered);
+    return changed(draft -> draft.recipe = other);
   }
 
   public Table withUnordered(boolean other) {
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics,
-        secondLayouts,
-        constraints,
-        recipe,
-        other);
+    return changed(draft -> draft.unordered = other);
   }
 
   /**
@@ -289,49 +212,21 @@ public record Table(
   }
 
   public Table named(String other) {
-    return new Table(
-        other,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics,
-        secondLayouts,
-        constraints,
-        recipe,
-        unordered);
+    return changed(draft -> draft.name = other);
   }
 
   public Table withSecondLayouts(List<SecondLayout> others) {
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics,
-        others,
-        constraints,
-        recipe,
-        unordered);
+    return changed(draft -> draft.secondLayouts = others);
   }
 
   /** This version as if nothing were known of its least, greatest and most frequent values. */
   public Table withoutValuesInStatistics() {
-    return new Table(
-        name,
-        fields,
-        layout,
-        layoutVersion,
-        dataVersion,
-        uniqueKeys,
-        statistics.withoutValues(),
-        secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList(),
-        constraints,
-        recipe,
-        unordered);
+    return changed(
+        draft -> {
+          draft.statistics = statistics.withoutValues();
+          draft.secondLayouts =
+              secondLayouts.stream().map(SecondLayout::withoutValuesInStatistics).toList();
+        });
   }
 
   /** The indexes that are not unique. No write depends on them, so no version changes with them. */
@@ -368,5 +263,41 @@ public record Table(
     return part instanceof TablePart.InLayout(String second)
         ? secondLayout(second).layoutInTable()
         : layout;
+  }
+
+  private Table changed(Consumer<Draft> change) {
+    var draft = new Draft();
+    change.accept(draft);
+    return draft.build();
+  }
+
+  /** A copy of the components, of which some are about to be replaced. */
+  private final class Draft {
+    String name = name();
+    List<Field> fields = fields();
+    Layout layout = layout();
+    long layoutVersion = layoutVersion();
+    long dataVersion = dataVersion();
+    List<List<Integer>> uniqueKeys = uniqueKeys();
+    TableStatistics statistics = statistics();
+    List<SecondLayout> secondLayouts = secondLayouts();
+    List<TableConstraint> constraints = constraints();
+    Optional<Recipe> recipe = recipe();
+    boolean unordered = unordered();
+
+    Table build() {
+      return new Table(
+          name,
+          fields,
+          layout,
+          layoutVersion,
+          dataVersion,
+          uniqueKeys,
+          statistics,
+          secondLayouts,
+          constraints,
+          recipe,
+          unordered);
+    }
   }
 }

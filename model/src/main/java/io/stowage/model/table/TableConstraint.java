@@ -4,6 +4,7 @@ import io.stowage.model.expr.SqlPlaceholders;
 import io.stowage.model.type.DataType;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
@@ -116,52 +117,20 @@ public record TableConstraint(
   }
 
   public TableConstraint named(String other) {
-    return new TableConstraint(
-        other,
-        kind,
-        fields,
-        keys,
-        condition,
-        nullsEqual,
-        timeZone,
-        references,
-        included,
-        form,
-        formerTypes,
-        inherited);
+    return changed(draft -> draft.name = other);
   }
 
   public TableConstraint as(Kind other) {
-    return new TableConstraint(
-        name,
-        other,
-        fields,
-        keys,
-        condition,
-        nullsEqual,
-        timeZone,
-        references,
-        included,
-        form,
-        formerTypes,
-        inherited);
+    return changed(draft -> draft.kind = other);
   }
 
   /** The same, where its fields are at other positions. */
   public TableConstraint renumbered(IntUnaryOperator position) {
-    return new TableConstraint(
-        name,
-        kind,
-        fields.stream().map(position::applyAsInt).toList(),
-        keys,
-        condition,
-        nullsEqual,
-        timeZone,
-        references,
-        included.stream().map(position::applyAsInt).toList(),
-        form,
-        formerTypes,
-        inherited);
+    return changed(
+        draft -> {
+          draft.fields = fields.stream().map(position::applyAsInt).toList();
+          draft.included = included.stream().map(position::applyAsInt).toList();
+        });
   }
 
   /** The same, once its table's fields, at the same positions, have other types. */
@@ -182,18 +151,48 @@ public record TableConstraint(
   }
 
   private TableConstraint with(List<List<DataType>> types, boolean isInherited) {
-    return new TableConstraint(
-        name,
-        kind,
-        fields,
-        keys,
-        condition,
-        nullsEqual,
-        timeZone,
-        references,
-        included,
-        form,
-        types,
-        isInherited);
+    return changed(
+        draft -> {
+          draft.formerTypes = types;
+          draft.inherited = isInherited;
+        });
+  }
+
+  private TableConstraint changed(Consumer<Draft> change) {
+    var draft = new Draft();
+    change.accept(draft);
+    return draft.build();
+  }
+
+  /** A copy of the components, of which some are about to be replaced. */
+  private final class Draft {
+    String name = name();
+    Kind kind = kind();
+    List<Integer> fields = fields();
+    List<String> keys = keys();
+    Optional<String> condition = condition();
+    boolean nullsEqual = nullsEqual();
+    String timeZone = timeZone();
+    String references = references();
+    List<Integer> included = included();
+    IndexForm form = form();
+    List<List<DataType>> formerTypes = formerTypes();
+    boolean inherited = inherited();
+
+    TableConstraint build() {
+      return new TableConstraint(
+          name,
+          kind,
+          fields,
+          keys,
+          condition,
+          nullsEqual,
+          timeZone,
+          references,
+          included,
+          form,
+          formerTypes,
+          inherited);
+    }
   }
 }

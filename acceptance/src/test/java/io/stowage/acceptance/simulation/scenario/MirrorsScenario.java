@@ -1,7 +1,6 @@
 package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.SimulationResult;
-import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.job.TableUse;
 import io.stowage.catalog.placement.Copyset;
@@ -12,11 +11,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * Runs one seed in which a narrow group gains and loses mirrors, while clients change its tables,
@@ -44,49 +41,33 @@ public final class MirrorsScenario implements BiFunction<Long, Boolean, Simulati
 
   private static void run(SimulationEventLoop simulation) {
     var cluster = new SimulatedCluster(simulation);
-    var checker = new SimulationInvariantChecker(simulation, cluster);
     var workload = new SimulationWorkload(simulation);
-    var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
     var admin =
         new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
-    cluster.coordinators.forEach(cluster::startCoordinator);
-    cluster.hosts.forEach(cluster::startWorker);
-    SimulationScenario.finish(
-        simulation,
-        List.of(SimulationScenario.start(process, () -> prepare(simulation, workload, admin))));
+    var phases = new ScenarioPhases(simulation, cluster);
+    phases.run(() -> prepare(simulation, workload, admin));
 
     simulation.runFor(Duration.ofSeconds(simulation.random().nextInt(15)));
 
     List<String> copies = new ArrayList<>(List.of("weights"));
     Iterator<String> names = IntStream.range(0, STEPS).mapToObj(i -> "copy" + i).iterator();
     List<Future<?>> clients =
-        Stream.<SimulationScenario.ClientTask>of(
-                () -> copy(simulation, admin, copies, names.next()),
-                () -> workload.insert(admin),
-                () -> workload.query(admin, DIGEST.formatted(simulation.anyOf(copies))),
-                () -> vary(simulation, cluster, admin))
-            .<Future<?>>map(
-                step ->
-                    SimulationScenario.start(
-                        process, () -> SimulationScenario.repeat(STEPS, admin, step)))
-            .toList();
-    new SimulatedFaultInjector(simulation, cluster).start();
-    simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
-    simulation.endFaults();
-
-    SimulationScenario.finish(simulation, clients);
+        phases.startRepeating(
+            STEPS,
+            admin,
+            () -> copy(simulation, admin, copies, names.next()),
+            () -> workload.insert(admin),
+            () -> workload.query(admin, DIGEST.formatted(simulation.anyOf(copies))),
+            () -> vary(simulation, cluster, admin));
+    phases.finishUnderFaults(clients, LONGEST_FAULT_PHASE);
     simulation.runFor(AFTERMATH);
-    SimulationScenario.heal(simulation, checker);
-    SimulationScenario.finish(
-        simulation,
-        List.of(
-            SimulationScenario.start(
-                process,
-                () -> {
-                  for (String copy : copies) {
-                    workload.verify(admin, DIGEST.formatted(copy));
-                  }
-                })));
+    phases.heal();
+    phases.run(
+        () -> {
+          for (String copy : copies) {
+            workload.verify(admin, DIGEST.formatted(copy));
+          }
+        });
     simulation.runFor(AFTERMATH);
     var repairs = cluster.catalog.peek(new CatalogQuery.FindRepairs(1)).repairs();
     simulation.check(repairs.isEmpty(), "repair never came to rest", repairs);

@@ -1,17 +1,14 @@
 package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.SimulationResult;
-import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.optimizer.PlannerMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
-import java.util.stream.Stream;
 
 /**
  * Runs one seed in which two tables that are joined leave their co-location group, widen it, move
@@ -41,37 +38,24 @@ public final class RegroupingScenario implements BiFunction<Long, Boolean, Simul
 
   private static void run(SimulationEventLoop simulation) {
     var cluster = new SimulatedCluster(simulation);
-    var checker = new SimulationInvariantChecker(simulation, cluster);
     var workload = new SimulationWorkload(simulation);
-    var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
     var admin =
         new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
-    cluster.coordinators.forEach(cluster::startCoordinator);
-    cluster.hosts.forEach(cluster::startWorker);
-    SimulationScenario.finish(
-        simulation, List.of(SimulationScenario.start(process, () -> prepare(workload, admin))));
+    var phases = new ScenarioPhases(simulation, cluster);
+    phases.run(() -> prepare(workload, admin));
 
     List<Future<?>> clients =
-        Stream.<SimulationScenario.ClientTask>of(
-                () -> regroup(simulation, admin),
-                () -> workload.step(admin),
-                () -> workload.read(admin))
-            .<Future<?>>map(
-                step ->
-                    SimulationScenario.start(
-                        process, () -> SimulationScenario.repeat(STEPS, admin, step)))
-            .toList();
-    new SimulatedFaultInjector(simulation, cluster).start();
-    simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
-    simulation.endFaults();
-    SimulationScenario.finish(simulation, clients);
+        phases.startRepeating(
+            STEPS,
+            admin,
+            () -> regroup(simulation, admin),
+            () -> workload.step(admin),
+            () -> workload.read(admin));
+    phases.finishUnderFaults(clients, LONGEST_FAULT_PHASE);
     simulation.runFor(AFTERMATH);
-    SimulationScenario.heal(simulation, checker);
-    SimulationScenario.finish(
-        simulation, List.of(SimulationScenario.start(process, () -> workload.verify(admin))));
-    SimulationScenario.finish(
-        simulation,
-        List.of(SimulationScenario.start(process, () -> checkRest(simulation, workload, admin))));
+    phases.heal();
+    phases.run(() -> workload.verify(admin));
+    phases.run(() -> checkRest(simulation, workload, admin));
   }
 
   /** The same queries, again and again, may move the tables at first, but then no more. */

@@ -5,7 +5,6 @@ import com.google.common.collect.ImmutableMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import io.stowage.acceptance.simulation.SimulationResult;
-import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
@@ -67,18 +66,11 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
     }
 
     void run() {
-      var checker = new SimulationInvariantChecker(simulation, cluster);
-      var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
-      cluster.coordinators.forEach(cluster::startCoordinator);
-      cluster.hosts.forEach(cluster::startWorker);
-      SimulationScenario.finish(
-          simulation, List.of(SimulationScenario.start(process, this::prepare)));
-      Future<?> races = SimulationScenario.start(process, () -> race(process));
-      new SimulatedFaultInjector(simulation, cluster).start();
-      simulation.runUntil(races::isDone, LONGEST_FAULT_PHASE);
-      simulation.endFaults();
-      SimulationScenario.finish(simulation, List.of(races));
-      SimulationScenario.heal(simulation, checker);
+      var phases = new ScenarioPhases(simulation, cluster);
+      phases.run(this::prepare);
+      Future<?> races = phases.start(() -> race(phases));
+      phases.finishUnderFaults(List.of(races), LONGEST_FAULT_PHASE);
+      phases.heal();
     }
 
     private void prepare() throws InterruptedException {
@@ -90,15 +82,14 @@ public final class SubpartitionRaceScenario implements BiFunction<Long, Boolean,
       verifiedVersion = versionsFrom(0).getLast();
     }
 
-    private void race(SimulatedProcess process) throws InterruptedException {
+    private void race(ScenarioPhases phases) throws InterruptedException {
       for (int step = 0; step < STEPS; step++) {
         List<Change> published = new ArrayList<>();
         List<Future<?>> racers = new ArrayList<>();
         for (int writer = 0; writer < WRITERS; writer++) {
           Change change = anyChange(1000L + step);
           racers.add(
-              SimulationScenario.start(
-                  process,
+              phases.start(
                   () -> {
                     if (client.write(change.sql(), Set.of(SqlState.UNIQUE_VIOLATION))) {
                       published.add(change);

@@ -1,7 +1,6 @@
 package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.SimulationResult;
-import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
@@ -12,7 +11,6 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,24 +49,12 @@ public final class UniqueKeyScenario implements BiFunction<Long, Boolean, Simula
     }
 
     void run() {
-      var checker = new SimulationInvariantChecker(simulation, cluster);
-      var process = new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
-      cluster.coordinators.forEach(cluster::startCoordinator);
-      cluster.hosts.forEach(cluster::startWorker);
-      SimulationScenario.finish(
-          simulation, List.of(SimulationScenario.start(process, this::prepare)));
-      Future<?> races = SimulationScenario.start(process, () -> race(process));
-      new SimulatedFaultInjector(simulation, cluster).start();
-      simulation.runUntil(races::isDone, LONGEST_FAULT_PHASE);
-      simulation.endFaults();
-      SimulationScenario.finish(simulation, List.of(races));
-      SimulationScenario.heal(simulation, checker);
-      SimulationScenario.finish(
-          simulation,
-          List.of(
-              SimulationScenario.start(
-                  process,
-                  () -> simulation.check(verify(false), "the table cannot be read", "t"))));
+      var phases = new ScenarioPhases(simulation, cluster);
+      phases.run(this::prepare);
+      Future<?> races = phases.start(() -> race(phases));
+      phases.finishUnderFaults(List.of(races), LONGEST_FAULT_PHASE);
+      phases.heal();
+      phases.run(() -> simulation.check(verify(false), "the table cannot be read", "t"));
     }
 
     private void prepare() throws InterruptedException {
@@ -82,7 +68,7 @@ public final class UniqueKeyScenario implements BiFunction<Long, Boolean, Simula
     }
 
     /** In each step all start at once, with the same key or with the same code. */
-    private void race(SimulatedProcess process) throws InterruptedException {
+    private void race(ScenarioPhases phases) throws InterruptedException {
       for (long step = 0; step < STEPS; step++) {
         long code = step;
         boolean sameKey = step < STEPS - 2 || simulation.chance(0.3);
@@ -90,12 +76,11 @@ public final class UniqueKeyScenario implements BiFunction<Long, Boolean, Simula
         List<Future<?>> racers = new ArrayList<>();
         for (int writer = 0; writer < WRITERS; writer++) {
           long key = step * WRITERS + (sameKey ? 0 : writer);
-          racers.add(SimulationScenario.start(process, () -> write(key, code)));
+          racers.add(phases.start(() -> write(key, code)));
         }
         if (!sameKey) {
           racers.add(
-              SimulationScenario.start(
-                  process,
+              phases.start(
                   () ->
                       hasCodeKey.set(client.write("ALTER TABLE t ADD UNIQUE (code)", DUPLICATE))));
         }

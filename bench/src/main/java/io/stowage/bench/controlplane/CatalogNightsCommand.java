@@ -47,6 +47,16 @@ import picocli.CommandLine.Spec;
 public final class CatalogNightsCommand implements Callable<Integer> {
   private static final long DAY_FILE_BYTES = 1_500_000;
 
+  private static final Duration LONGEST_RESTART = Duration.ofMinutes(10);
+
+  private static final List<String> NODES =
+      List.of(
+          "--workers=0",
+          "--catalogs=1",
+          "--catalog-memory=4g",
+          "--coordinator-memory=4g",
+          "--layout-budget=0");
+
   /** The gigabytes of each table, for groups of tables in turn. Their mean is 3.4. */
   private static final List<Double> SIZES =
       List.of(
@@ -107,13 +117,7 @@ public final class CatalogNightsCommand implements Callable<Integer> {
     NamedFigures figures;
     try (TemporaryFolder scratch = premises.scratch();
         LocalClusterController cluster = premises.cluster(scratch)) {
-      cluster.start(
-          List.of(
-              "--workers=0",
-              "--catalogs=1",
-              "--catalog-memory=4g",
-              "--coordinator-memory=4g",
-              "--layout-budget=0"));
+      cluster.start(NODES);
       ClusterSecrets secrets = ClusterSecrets.read(cluster.secrets());
       try (var workers = new StubWorkerPool(secrets, cluster.addressesOf("coordinator"));
           var transport = new RpcTransport(secrets);
@@ -124,7 +128,8 @@ public final class CatalogNightsCommand implements Callable<Integer> {
         Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf("catalog"));
         load(new StoredTableLoader(catalog, workers), catalog.topology().groupWidths());
         figures = measure(cluster, catalog, system);
-        figures.add("restart_s", secondsToRestart(cluster, catalog));
+        Catalog patient = new RemoteCatalog(transport, cluster.addressesOf("catalog"), LONGEST_RESTART);
+        figures.add("restart_s", secondsToRestart(cluster, patient));
       }
     }
     command.commandLine().getOut().println(figures);
@@ -217,7 +222,7 @@ public final class CatalogNightsCommand implements Callable<Integer> {
       member.onExit().join();
     }
     Stopwatch clock = Stopwatch.createStarted();
-    cluster.grow(List.of());
+    cluster.grow(NODES);
     var _ = catalog.call(new CatalogQuery.ListLiveAttempts());
     return (double) clock.elapsed().toMillis() / 1e3;
   }

@@ -404,7 +404,8 @@ public final class RaftReplica implements AutoCloseable {
     return group.isAmong(peer, exclusions::excludes);
   }
 
-  private boolean leads() {
+  /** As far as this member knows. One that does not can answer no client. */
+  public boolean leads() {
     return isAlive() && status.get().votes() && division.getInfo().isLeaderReady();
   }
 

@@ -177,10 +177,14 @@ final class CatalogClientService {
 
   private EncodedMessage answerHere(CatalogCall call, RpcDelivery delivery) {
     requireRoomForRequest(call.getRequest().size());
+    Optional<RaftReplica> leading =
+        runningMember.get().map(CatalogMemberRuntime::replica).filter(RaftReplica::leads);
+    // Clients ask again and again until there is a leader, so declining must cost next to nothing.
+    if (leading.isEmpty()) {
+      return EncodedMessage.of(declined());
+    }
     CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
-    return runningMember
-        .get()
-        .map(CatalogMemberRuntime::replica)
+    return leading
         .filter(this::isMigrated)
         .filter(
             replica ->

@@ -94,6 +94,10 @@ record JvmTuningFlags(
           "-XX:SurvivorRatio=60",
           "-XX:PretenureSizeThreshold=1m");
 
+  /** A long pause would cause an election, or make the node look dead. */
+  private static final List<String> SHORT_PAUSES =
+      List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+UseTransparentHugePages");
+
   List<String> flags() {
     List<String> always = List.of("-XX:ActiveProcessorCount=" + cores, "-Xmx" + budget.heap());
     return Stream.of(always, whenHeapIsFull(), threadBuffers(), compilers(), collector())
@@ -148,9 +152,10 @@ record JvmTuningFlags(
 
   private List<String> collector() {
     return switch (role) {
-      // A long pause would cause an election, or make the node look dead.
-      case CATALOG, COORDINATOR ->
-          List.of("-XX:+UseG1GC", "-Xms64m", "-XX:+UseTransparentHugePages");
+      case COORDINATOR -> SHORT_PAUSES;
+      // Every job waits for the catalog, and G1 would aim at 200 ms. See journal/catalog-costs.md.
+      case CATALOG ->
+          Stream.concat(SHORT_PAUSES.stream(), Stream.of("-XX:MaxGCPauseMillis=50")).toList();
       case WORKER -> budget.isSmall() ? forFootprint() : forThroughput();
     };
   }

@@ -344,7 +344,9 @@ public record CatalogTransaction(
                     ? tables.filesWrittenAfter(privateKeyOf(name), 0)
                     : tables
                         .filesWrittenAfter(privateKeyOf(name), workspace.number)
-                        .filter(file -> tables.tablesOf(file.id()).allMatch(this::isOwnKey)));
+                        .filter(
+                            file ->
+                                tables.replicas().tablesOf(file.id()).allMatch(this::isOwnKey)));
   }
 
   private boolean hasLostRights(String name) {

@@ -109,11 +109,11 @@ record HistoryCommandExecutor(NamespaceEditor editor, ObjLongConsumer<String> qu
   List<List<WorkerId>> holdersOfSource(SchemaCommand command) {
     if (command instanceof SchemaCommand.CloneTable clone
         && (clone.orReplace() || !names().has(clone.name()))) {
-      return objects().tables().holderListsOf(read(clone.source()).version());
+      return objects().tables().replicas().holderListsOf(read(clone.source()).version());
     }
     if (command instanceof SchemaCommand.RestoreTable(String name, String source, _)
         && names().has(name)) {
-      return objects().tables().holderListsOf(read(source).version());
+      return objects().tables().replicas().holderListsOf(read(source).version());
     }
     return List.of();
   }

@@ -177,7 +177,7 @@ public final class HistoryRetention {
   }
 
   private boolean exceeds(HistoryCatalogCommand.EvictHistory limits) {
-    Map<WorkerId, Long> held = tables.replicaBytes();
+    Map<WorkerId, Long> held = tables.replicas().replicaBytes();
     return index.total(HistoryIndex.Total.KEPT_VERSIONS) > limits.mostVersions()
         || tables
             .keptVersions()

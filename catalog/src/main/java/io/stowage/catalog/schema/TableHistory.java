@@ -3,30 +3,24 @@ package io.stowage.catalog.schema;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.TableGrant;
-import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
-import io.stowage.catalog.reply.HistoryEntry;
 import io.stowage.catalog.schema.PendingHistoryChanges.ErasedCopy;
 import io.stowage.catalog.schema.PendingHistoryChanges.PendingDrop;
 import io.stowage.catalog.table.HistoryImage;
 import io.stowage.catalog.table.TableMetadataStore;
-import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
-import io.stowage.model.table.Table;
-import io.stowage.model.table.View;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -43,28 +37,8 @@ import java.util.stream.Stream;
  * between. All its kept versions then get the owner and the retention that it has in the end.
  */
 public final class TableHistory {
-  /** Clocks that differ by no more than this agree. A client's own is seldom closer. */
-  private static final long CLOCK_TOLERANCE_MS = 100;
-
   /** A table before the present command. */
   private record FormerState(TableState table, Runnable unpin) {}
-
-  /** One step of a table, which is dropped where it is empty. Its last attributes are given. */
-  private record Transition(
-      long id,
-      Optional<TableState> before,
-      Optional<TableState> after,
-      DroppedTable attributes,
-      long job,
-      CatalogTime now) {
-    long erasedThrough() {
-      return Math.max(goalsOf(before).erasedThrough(), goalsOf(after).erasedThrough());
-    }
-
-    boolean isErasing() {
-      return goalsOf(before).erasing() || erasedThrough() > goalsOf(before).erasedThrough();
-    }
-  }
 
   private final ObjectDirectory directory;
   private final TableMetadataStore tables;
@@ -73,6 +47,7 @@ public final class TableHistory {
   private final HistoryIndex index;
   private final HistoryRetention retention;
   private final PendingHistoryChanges pending;
+  private final TransitionRecorder transitions;
   private final IntSupplier clusterVersion;
 
   /** By id. This and the next three are empty between commands. */
@@ -98,6 +73,7 @@ public final class TableHistory {
     index = new HistoryIndex(tables.historyPages());
     retention = new HistoryRetention(index, tables, clusterVersion);
     pending = new PendingHistoryChanges(tables);
+    transitions = new TransitionRecorder(tables, index, retention, this::followsOwners);
   }
 
   public HistoryRetention retention() {
@@ -368,8 +344,7 @@ public final class TableHistory {
     if (after.isPresent() || drop == null) {
       after
           .or(() -> before)
-          .ifPresent(
-              last -> record(new Transition(id, before, after, last.attributes(), job, now)));
+          .ifPresent(last -> record(id, before, after, last.attributes(), job, now));
       return;
     }
     Optional<TableState> erased =
@@ -382,213 +357,27 @@ public final class TableHistory {
                         drop.attributes(),
                         copy.keeperOfBounds()));
     if (erased.isPresent()) {
-      record(new Transition(id, before, erased, drop.attributes(), job, now));
+      record(id, before, erased, drop.attributes(), job, now);
     }
-    record(
-        new Transition(id, erased.or(() -> before), Optional.empty(), drop.attributes(), job, now));
+    record(id, erased.or(() -> before), Optional.empty(), drop.attributes(), job, now);
   }
 
-  private void record(Transition change) {
-    long id = change.id;
-    OptionalLong setByHand = change.attributes.definition().history().retentionMillis();
-    boolean keeps = !purged.contains(id) && !setByHand.equals(OptionalLong.of(0));
-    if (!keeps && (followsOwners() || change.before.isPresent())) {
-      retention.purge(id);
-    } else if (followsOwners()
-        ? !retention.isChargedTo(id, change.attributes)
-        : change
-            .before
-            .filter(
-                old -> !old.attributes().definition().history().retentionMillis().equals(setByHand))
-            .isPresent()) {
-      index.keptOf(id).forEach(kept -> retention.recharge(kept, change.attributes));
-    }
-    if (change.before.isPresent()) {
-      recordSuccession(change, change.before.get(), keeps);
-    } else if (change.after.isPresent()) {
-      index.removeDropped(id);
-      open(
-          id,
-          change.after.get().version(),
-          Optional.empty(),
-          Optional.empty(),
-          change.job,
-          change.now);
-    } else if (index.dropped(id).isPresent()) {
-      index.putDropped(id, change.attributes);
-      retention.recharge(index.newestKeptOf(id).orElseThrow(), change.attributes);
-    }
-    endErased(change);
-  }
-
-  private void recordSuccession(Transition change, TableState former, boolean keeps) {
-    HistoryEntry entry =
-        index
-            .newestFirst(change.id)
-            .findFirst()
-            .orElseGet(
-                () ->
-                    open(
-                        change.id,
-                        former.version(),
-                        Optional.empty(),
-                        Optional.empty(),
-                        0,
-                        change.now));
-    Optional<TableVersion> next = change.after.map(TableState::version);
-    if (next.filter(version -> isSameEntry(version.table(), entry)).isPresent()) {
-      index.put(
-          entry.withBytes(
-              entry.bytes()
-                  + tables.keptVersions().growth(Optional.of(former.version()), next.get())));
-      holdReplaced(change, former.version(), next.get());
-      return;
-    }
-    if (keeps) {
-      keep(entry, former, change);
-    } else {
-      index.remove(entry);
-    }
-    next.ifPresent(
-        version ->
-            open(
-                change.id,
-                version,
-                Optional.of(entry),
-                Optional.of(former.version()),
-                change.job,
-                change.now));
-    if (!keeps && followsOwners()) {
-      index.noteIfForgotten(entry, change.now.latest());
-    }
-  }
-
-  /**
-   * An erasure ends no version whose rows were still in the table when it began, unless the table
-   * has those very rows now. So a mistake that is made while it goes on can be undone.
-   */
-  private void endErased(Transition change) {
-    if (!change.isErasing()) {
-      return;
-    }
-    if (followsOwners()) {
-      Optional<Long> current = change.after.map(table -> table.version().table().dataVersion());
-      retention.erase(
-          change.id,
-          version -> version < change.erasedThrough() || current.equals(Optional.of(version)));
-    } else if (change.before.isPresent()) {
-      retention.erase(change.id, _ -> true);
-    }
-  }
-
-  private static boolean isSameEntry(Table table, HistoryEntry entry) {
-    return table.dataVersion() == entry.version() && table.name().equals(entry.name());
-  }
-
-  private static TableGoals goalsOf(Optional<TableState> table) {
-    return table.map(TableState::goals).orElse(TableGoals.NONE);
-  }
-
-  private boolean hasRemovedData(TableState former, Transition change) {
-    return goalsOf(change.after).columnsDroppedAt() != former.goals().columnsDroppedAt()
-        || change
-            .after
-            .filter(
-                next ->
-                    rewritten.containsKey(change.id) || next.version().onlyAddsTo(former.version()))
-            .isEmpty();
-  }
-
-  private Optional<CatalogTime> doubtOf(CatalogTime now) {
-    return Optional.of(now)
-        .filter(
-            _ ->
-                followsOwners()
-                    && Math.max(now.latest() - now.millis(), now.millis() - now.earliest())
-                        > CLOCK_TOLERANCE_MS);
-  }
-
-  /** Its size is worked out from that of the previous version, so a small change costs little. */
-  private HistoryEntry open(
+  private void record(
       long id,
-      TableVersion version,
-      Optional<HistoryEntry> previousEntry,
-      Optional<TableVersion> previous,
+      Optional<TableState> before,
+      Optional<TableState> after,
+      DroppedTable attributes,
       long job,
       CatalogTime now) {
-    Table table = version.table();
-    var entry =
-        new HistoryEntry(
-            index.add(HistoryIndex.Total.LAST_SERIAL, 1),
+    transitions.record(
+        new TransitionRecorder.Transition(
             id,
-            table.name(),
-            table.dataVersion(),
-            now.millis(),
+            before,
+            after,
+            attributes,
+            purged.contains(id),
+            Optional.ofNullable(rewritten.get(id)),
             job,
-            table.statistics().rows(),
-            previousEntry.map(HistoryEntry::bytes).orElse(0L)
-                + tables.keptVersions().growth(previous, version),
-            previousEntry
-                .filter(_ -> rewritten.containsKey(id))
-                .map(HistoryEntry::lastRowChange)
-                .or(() -> index.takeBackedUpRowChange(id)),
-            Optional.empty(),
-            doubtOf(now));
-    index.put(entry);
-    return entry;
-  }
-
-  private void keep(HistoryEntry entry, TableState former, Transition change) {
-    Optional<TableVersion> next = change.after.map(TableState::version);
-    TableVersion kept = former.version();
-    if (!rewritten.getOrDefault(change.id, true)
-        && change.after.orElseThrow().keeperOfBounds().equals(former.keeperOfBounds())) {
-      kept = next.orElseThrow();
-      holdReplaced(change, former.version(), kept);
-    }
-    boolean hasErasableData = former.version().hasErasableData(former.goals());
-    var uncharged =
-        new HistoryEntry.Ending(
-            change.now.millis(),
-            change.now.latest(),
-            0,
-            Optional.empty(),
-            tables.keptVersions().keep(entry.serial(), kept, next),
-            hasErasableData || hasRemovedData(former, change),
-            former.goals().columnsDroppedAt(),
-            former.keeperOfBounds(),
-            Optional.empty(),
-            followsOwners() && hasErasableData && change.isErasing() ? change.erasedThrough() : 0,
-            doubtOf(change.now),
-            followsOwners()
-                && former
-                    .attributes()
-                    .definition()
-                    .materialization()
-                    .filter(View.Materialization::populated)
-                    .isPresent());
-    ColumnIds columns = former.attributes().definition().columnIds();
-    if (followsOwners() && !columns.equals(change.attributes.definition().columnIds())) {
-      index.putColumnIds(entry, columns);
-    }
-    retention.charge(entry.with(uncharged), change.attributes, next.isEmpty());
-    if (next.isEmpty()) {
-      index.putDropped(change.id, change.attributes);
-    }
-  }
-
-  private void holdReplaced(Transition change, TableVersion before, TableVersion after) {
-    index
-        .newestKeptOf(change.id)
-        .ifPresent(
-            kept -> {
-              long more = tables.keptVersions().holdReplaced(kept.serial(), before, after);
-              HistoryEntry holding = kept.with(kept.ending().orElseThrow().holdingMore(more));
-              if (followsOwners()) {
-                retention.charge(holding, change.attributes, false);
-              } else {
-                index.put(holding);
-              }
-            });
+            now));
   }
 }

@@ -182,8 +182,10 @@ final class AttemptCommitter {
     Optional<Table> before = tables.table(key);
     next.ifPresentOrElse(versions -> tables.publishChange(key, versions), () -> tables.drop(key));
     if (change instanceof TableChange.Rewrite && isUnobtrusive(job)) {
-      tables.carryStoredJoinsOver(
-          before.orElseThrow(), tables.table(key).orElseThrow(), sequence::next);
+      tables
+          .derivedData()
+          .carryStoredJoinsOver(
+              before.orElseThrow(), tables.table(key).orElseThrow(), sequence::next);
     }
     updateDependents.run();
     noteInAudit.run();
@@ -344,7 +346,7 @@ final class AttemptCommitter {
 
   private Stream<List<WorkerId>> holdersOfRewrittenFiles(String target, TableChange change) {
     if (change instanceof TableChange.Compact compact && compact.secondLayout().isEmpty()) {
-      return compact.replaced().stream().map(file -> tables.holders(file).orElseThrow());
+      return compact.replaced().stream().map(file -> tables.replicas().holders(file).orElseThrow());
     }
     if ((change instanceof TableChange.Rewrite || change instanceof TableChange.ConvertFields)
         && nodes.clusterVersion() >= SoftwareRelease.REWRITES_KEEP_COPIES_VERSION) {

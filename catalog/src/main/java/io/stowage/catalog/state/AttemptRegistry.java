@@ -62,7 +62,7 @@ final class AttemptRegistry {
   void close(JobAttempt attempt) {
     liveAttempts.remove(attempt.number());
     stagedFiles.remove(attempt.number());
-    if (attempt.target().isPresent() && !tables.hasFilesOf(attempt.number())) {
+    if (attempt.target().isPresent() && !tables.replicas().hasFilesOf(attempt.number())) {
       garbageHints.add(attempt.number());
     }
     attempt.inputs().forEach(input -> tables.unpin(input.key(), attempt.number()));

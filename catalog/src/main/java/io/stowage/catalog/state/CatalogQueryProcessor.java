@@ -128,13 +128,16 @@ final class CatalogQueryProcessor {
             table.current().flatMap(it -> ManifestPager.forOneReply().subpartitions(table, it));
       }
       case CatalogQuery.ListLiveFiles(Optional<FileId> after) ->
-          ready(tables.filesAfter(after, REPLICAS_PER_PAGE));
+          ready(tables.replicas().filesAfter(after, REPLICAS_PER_PAGE));
       case CatalogQuery.ListChangingTransactions(String table) ->
           ready(workspaces.draftersOf(table));
       case CatalogQuery.FindHolders(List<FileId> files) ->
-          ready(files.stream().map(file -> tables.holders(file).orElse(List.of())).toList());
+          ready(
+              files.stream()
+                  .map(file -> tables.replicas().holders(file).orElse(List.of()))
+                  .toList());
       case CatalogQuery.FindSecondLayoutFiles(List<FileId> files) ->
-          ready(files.stream().filter(tables::isInSecondLayout).toList());
+          ready(files.stream().filter(tables.replicas()::isInSecondLayout).toList());
 
       case CatalogQuery.ListTables(String after, int limit) ->
           TableSummaryBuilder.page(
@@ -215,8 +218,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadOrigin() -> ready(origin.get());
       case CatalogQuery.ListWrittenHolders(SessionScope writer) ->
           ready(new TransactionCommitter(workspaces.namespaceOf(writer)).writtenHolders());
-      case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
-      case CatalogQuery.SumReplicaBytesByWorker() -> ready(tables.replicaBytes());
+      case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicas().replicaCounts());
+      case CatalogQuery.SumReplicaBytesByWorker() -> ready(tables.replicas().replicaBytes());
       case CatalogQuery.FindFragmentedTables(int limit) ->
           inTurn(compactionSearch, left, () -> searches.fragmentedTables(pageSize(limit)));
       case CatalogQuery.ReadGoals(String name) ->

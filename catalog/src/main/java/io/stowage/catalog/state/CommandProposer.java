@@ -105,7 +105,7 @@ final class CommandProposer {
     var range = new FileIdRange(whole.from(), whole.before());
     List<Long> listed;
     synchronized (stateLock) {
-      listed = tables.attemptsOf(whole.worker(), range);
+      listed = tables.replicas().attemptsOf(whole.worker(), range);
     }
     NavigableMap<Long, List<FileId>> byAttempt =
         whole.files().stream()

@@ -227,6 +227,7 @@ final class ReplicaTracker {
           confirmDiscarded(replicaReport);
       case ReplicaCatalogCommand.ReinstateReplicas(ReplicaReport intact) ->
           tables
+              .replicas()
               .changeHolders(
                   endRevocations(intact), (_, holders) -> with(List.of(intact.worker()), holders))
               .size();
@@ -256,17 +257,17 @@ final class ReplicaTracker {
     Set<FileId> present = new HashSet<>(inventory);
     revokedOn(worker).keySet().removeIf(file -> range.contains(file) && !present.contains(file));
     present.removeIf(revokedOn(worker)::containsKey);
-    tables.changeHolders(present, (_, holders) -> with(List.of(worker), holders));
-    List<FileId> missing = tables.missingFrom(worker, present, range);
-    tables.changeHolders(missing, (_, holders) -> without(worker, holders));
-    if (missing.stream().anyMatch(tables::isInSecondLayout)) {
+    tables.replicas().changeHolders(present, (_, holders) -> with(List.of(worker), holders));
+    List<FileId> missing = tables.replicas().missingFrom(worker, present, range);
+    tables.replicas().changeHolders(missing, (_, holders) -> without(worker, holders));
+    if (missing.stream().anyMatch(tables.replicas()::isInSecondLayout)) {
       emptyLostLayouts();
     }
   }
 
   Supplier<GarbageFileList> garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
     Map<FileId, RevokedReplica> barred = revokedOn(worker);
-    Function<FileId, Optional<List<WorkerId>>> holdersOf = tables.holdersOf(files);
+    Function<FileId, Optional<List<WorkerId>>> holdersOf = tables.replicas().holdersOf(files);
     List<FileId> mortal =
         files.stream()
             .filter(
@@ -292,17 +293,20 @@ final class ReplicaTracker {
     Map<Boolean, List<RevokedReplica>> byNeed =
         barred.values().stream().collect(Collectors.partitioningBy(this::isNeeded));
     List<DataFile> recalled =
-        tables.filesForCopying(
-            requireNonNull(byNeed.get(true)).stream()
-                .limit(MAX_RECALLED)
-                .map(RevokedReplica::file)
-                .toList());
+        tables
+            .replicas()
+            .filesForCopying(
+                requireNonNull(byNeed.get(true)).stream()
+                    .limit(MAX_RECALLED)
+                    .map(RevokedReplica::file)
+                    .toList());
     // An attempt that began before a replica was revoked may still be sent to read it.
     Stream<FileId> unread =
         requireNonNull(byNeed.get(false)).stream()
             .filter(
                 copy ->
                     tables
+                        .replicas()
                         .tablesOf(copy.file())
                         .noneMatch(
                             table -> oldestReader.getOrDefault(table, Long.MAX_VALUE) < copy.at()))
@@ -314,7 +318,7 @@ final class ReplicaTracker {
             .toList();
     long asOf = sequence.last();
     List<Long> hinted = suspended ? List.of() : suspects;
-    List<Long> digests = tables.replicaDigests(worker);
+    List<Long> digests = tables.replicas().replicaDigests(worker);
     return () ->
         new GarbageFileList(
             asOf,
@@ -331,7 +335,7 @@ final class ReplicaTracker {
    * stays is needed in place of one that is leaving.
    */
   private boolean isNeeded(RevokedReplica copy) {
-    Optional<List<WorkerId>> holders = tables.holders(copy.file());
+    Optional<List<WorkerId>> holders = tables.replicas().holders(copy.file());
     if (holders.isEmpty() || !nodes.topology().serves(copy.worker())) {
       return false;
     }
@@ -350,6 +354,7 @@ final class ReplicaTracker {
    */
   private boolean mayLoseRevokedReplica(FileId file) {
     return tables
+        .replicas()
         .holders(file)
         .map(holders -> holders.stream().anyMatch(nodes.topology()::serves))
         .orElse(!suspended);
@@ -390,13 +395,16 @@ final class ReplicaTracker {
         report -> {
           Map<FileId, RevokedReplica> barred = revokedOn(report.worker());
           for (FileId file : report.files()) {
-            if (!barred.containsKey(file) && isUnlisted(report.worker(), tables.holders(file))) {
+            if (!barred.containsKey(file)
+                && isUnlisted(report.worker(), tables.replicas().holders(file))) {
               gains.computeIfAbsent(file, _ -> new LinkedHashSet<>()).add(report.worker());
             }
           }
         });
-    tables.changeHolders(
-        gains.keySet(), (file, holders) -> with(gains.getOrDefault(file, Set.of()), holders));
+    tables
+        .replicas()
+        .changeHolders(
+            gains.keySet(), (file, holders) -> with(gains.getOrDefault(file, Set.of()), holders));
     return gains.values().stream().mapToInt(Set::size).sum();
   }
 
@@ -406,12 +414,14 @@ final class ReplicaTracker {
 
   private int drop(ReplicaReport replicaReport, BiPredicate<FileId, List<WorkerId>> suffice) {
     List<FileId> dropped =
-        tables.changeHolders(
-            replicaReport.files(),
-            (file, holders) -> {
-              List<WorkerId> others = without(replicaReport.worker(), holders);
-              return suffice.test(file, others) ? others : holders;
-            });
+        tables
+            .replicas()
+            .changeHolders(
+                replicaReport.files(),
+                (file, holders) -> {
+                  List<WorkerId> others = without(replicaReport.worker(), holders);
+                  return suffice.test(file, others) ? others : holders;
+                });
     if (!dropped.isEmpty()) {
       long at = sequence.next();
       dropped.forEach(file -> revoke(new RevokedReplica(replicaReport.worker(), file, at)));
@@ -423,7 +433,7 @@ final class ReplicaTracker {
     int dropped = 0;
     for (ReplicaReport each : reports.toList()) {
       if (each.intactNowhere()) {
-        each.files().forEach(file -> tables.endRecipesOf(file, sequence::next));
+        each.files().forEach(file -> tables.derivedData().endRecipesOf(file, sequence::next));
       } else {
         dropped += drop(each, (file, others) -> canDoWithout(each, file, others));
       }
@@ -444,15 +454,17 @@ final class ReplicaTracker {
     return others.stream()
             .filter(other -> damaged.intactOn().map(other::equals).orElse(true))
             .anyMatch(nodes.topology()::serves)
-        || tables.isInSecondLayout(file);
+        || tables.replicas().isInSecondLayout(file);
   }
 
   /** Empties the second layouts that have a file on no worker that serves or is waited for. */
   void emptyLostLayouts() {
     ClusterTopology topology = nodes.topology();
     Set<WorkerId> placed = topology.placement().members();
-    tables.emptyLostLayouts(
-        worker -> topology.serves(worker) || placed.contains(worker), sequence::next);
+    tables
+        .derivedData()
+        .emptyLostLayouts(
+            worker -> topology.serves(worker) || placed.contains(worker), sequence::next);
   }
 
   /**
@@ -466,8 +478,9 @@ final class ReplicaTracker {
     List<WorkerId> reliable = new ArrayList<>(holders);
     reliable.removeIf(holder -> nodes.worker(holder).incarnation() > verifiedAt);
     tables
+        .replicas()
         .deletionVectorsOf(file)
-        .map(vector -> tables.holders(vector).orElseThrow())
+        .map(vector -> tables.replicas().holders(vector).orElseThrow())
         .filter(ofVector -> ofVector.stream().anyMatch(nodes.topology()::serves))
         .forEach(reliable::retainAll);
     return reliable;
@@ -481,7 +494,9 @@ final class ReplicaTracker {
             .map(home -> home.members().size())
             .orElse(Copyset.COPIES);
     int wanted =
-        tables.isInSecondLayout(file) ? Copyset.SAFE_COPIES : Math.max(Copyset.SAFE_COPIES, width);
+        tables.replicas().isInSecondLayout(file)
+            ? Copyset.SAFE_COPIES
+            : Math.max(Copyset.SAFE_COPIES, width);
     return topology.liveMachines(holders).size() >= wanted;
   }
 

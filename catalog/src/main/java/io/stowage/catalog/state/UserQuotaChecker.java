@@ -161,7 +161,7 @@ record UserQuotaChecker(
             .orElseThrow()
             .allFiles()
             .filter(file -> file.id().attempt() > StorageKeys.workspaceOf(key))
-            .filter(file -> tables.tablesOf(file.id()).allMatch(StorageKeys::isPrivate))
+            .filter(file -> tables.replicas().tablesOf(file.id()).allMatch(StorageKeys::isPrivate))
             .mapToLong(DataFile::size)
             .sum();
     String published = directory.keyOf(name);

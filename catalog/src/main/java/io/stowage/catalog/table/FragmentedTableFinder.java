@@ -1,15 +1,22 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.MapMaker;
+import com.google.common.collect.Maps;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.FragmentedTable;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
+import io.stowage.model.type.Value;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -43,14 +50,56 @@ public final class FragmentedTableFinder {
 
   /** Most tables were written by one job, and are passed over without listing their files. */
   private static boolean hasSeveralWrites(TableVersionSet table) {
-    return table.current().filter(version -> !version.deletionVectors().isEmpty()).isPresent()
-        || table.current().stream()
-            .flatMap(TableVersion::allFiles)
-            .anyMatch(files -> files.positions().size() > 1);
+    return table.groups().size() > 1
+        && table.current().stream()
+            .anyMatch(
+                version ->
+                    !version.deletionVectors().isEmpty()
+                        || version.allFiles().anyMatch(files -> files.positions().size() > 1));
+  }
+
+  /**
+   * The current version with at least the files that a compaction may take. A subpartition that one
+   * job wrote and that has lost no row is left out, so a new day does not have all days listed.
+   */
+  static TableManifest candidatesOf(TableVersionSet versions) {
+    TableVersion version = versions.current().orElseThrow();
+    Layout layout = version.table().layout();
+    if (versions.goals().erasing() || layout.subpartitioning().isEmpty()) {
+      return versions.manifest(version);
+    }
+    var selection = FileSelection.of(subpartitionsChangedAgain(versions, version));
+    var wanted =
+        new StoredFileSet(
+            new TreeMap<>(
+                Maps.transformEntries(
+                    version.files().positions(),
+                    (attempt, files) ->
+                        versions.group(attempt).selected(files, selection, layout))));
+    for (TableVersion.LayoutFileSets second : version.layouts().values()) {
+      wanted = wanted.plus(second.files());
+    }
+    return versions.manifest(version.restrictedTo(wanted));
+  }
+
+  private static Set<Value> subpartitionsChangedAgain(
+      TableVersionSet versions, TableVersion version) {
+    Set<Value> written = new HashSet<>();
+    Set<Value> again = new HashSet<>();
+    for (long attempt : version.files().positions().keySet()) {
+      versions.group(attempt).subpartitions.stream()
+          .filter(value -> !written.add(value))
+          .forEach(again::add);
+    }
+    for (FileId file : version.deletionVectors().byDataFile().keySet()) {
+      AttemptFileGroup group = versions.group(file.attempt());
+      group.subpartition(group.indexOf(file)).ifPresent(again::add);
+    }
+    return again;
   }
 
   private List<FragmentedTable> examine(TableVersionSet versions) {
-    TableManifest manifest = versions.manifest(versions.current().orElseThrow());
+    TableManifest manifest = candidatesOf(versions);
     Stream<Optional<String>> layouts =
         manifest.table().secondLayouts().stream().map(layout -> Optional.of(layout.name()));
     return Stream.concat(Stream.of(Optional.<String>empty()), layouts)

@@ -66,7 +66,8 @@ public record KeptFileGroup(
   }
 
   KeptFileGroup releasing(BitSet positions) {
-    return of(files, counted(positions, false), dataFiles);
+    List<BitSet> left = counted(positions, false);
+    return left.isEmpty() ? noneOf(files) : of(files, left, dataFiles);
   }
 
   private static KeptFileGroup of(

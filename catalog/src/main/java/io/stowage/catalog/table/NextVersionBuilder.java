@@ -193,7 +193,7 @@ public final class NextVersionBuilder {
     List<DataFile> written =
         manifest.files().stream()
             .flatMap(DataFile::storedFiles)
-            .filter(file -> !tables.hasFilesOf(file.id().attempt()))
+            .filter(file -> !tables.replicas().hasFilesOf(file.id().attempt()))
             .toList();
     return written.isEmpty()
         ? List.of()

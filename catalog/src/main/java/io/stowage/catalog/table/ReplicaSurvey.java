@@ -18,6 +18,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -52,7 +53,7 @@ public final class ReplicaSurvey {
     TableVersionSet files;
     long topologyVersion;
 
-    /** Whether every file has been examined since the table's versions last changed. */
+    /** Whether every file has been examined in the role that it has now. */
     boolean complete;
 
     /** When it was last completed, or else first seen. */
@@ -144,15 +145,18 @@ public final class ReplicaSurvey {
     List<Integer> mirrors = MirrorsOfTable.shiftsOf(files, finder.topology());
     table.complete &= mirrors.equals(table.mirrors);
     table.mirrors = mirrors;
+    Optional<StoredFileSet> reassigned = filesInOtherRoles(before, files);
     table.complete &=
-        files.versions().equals(before.versions())
+        reassigned.isPresent()
             && !(changes.placedChangedSince(seen)
                 && ReplicaRepairFinder.hasLayout(files, TablePartitioning.Replicated.class));
 
+    Map<Long, BitSet> inOtherRoles = reassigned.orElse(StoredFileSet.EMPTY).positions();
     SortedMap<Long, BitSet> suspects = new TreeMap<>();
     for (AttemptFileGroup group : files.groups().values()) {
       BitSet positions = group.holderLists().positionsOf(changes.workersChangedSince(seen));
       positions.or(table.unsettled.getOrDefault(group.attempt, positions));
+      positions.or(inOtherRoles.getOrDefault(group.attempt, positions));
       AttemptFileGroup earlier = before.groups().getOrDefault(group.attempt, group);
       if (!earlier.equals(group)) {
         positions.or(group.holderLists().changedSince(earlier.holderLists()));
@@ -166,6 +170,36 @@ public final class ReplicaSurvey {
           table,
           ReplicaRepairFinder.hasLinkedFiles(files) ? allOf(files) : new StoredFileSet(suspects));
     }
+  }
+
+  /**
+   * The files that new versions of a table may want on other workers. A file that stays current in
+   * the same layout belongs where it did. Empty if that is not so for most of them, and the whole
+   * table must wait for its turn.
+   */
+  private static Optional<StoredFileSet> filesInOtherRoles(
+      TableVersionSet before, TableVersionSet after) {
+    if (after.versions().equals(before.versions())) {
+      return Optional.of(StoredFileSet.EMPTY);
+    }
+    if (before.current().isEmpty()
+        || after.current().isEmpty()
+        || ReplicaRepairFinder.hasLinkedFiles(before)
+        || ReplicaRepairFinder.hasLinkedFiles(after)) {
+      return Optional.empty();
+    }
+    TableVersion old = before.current().get();
+    TableVersion next = after.current().get();
+    if (!next.table().layout().equals(old.table().layout())) {
+      return Optional.empty();
+    }
+    StoredFileSet staying = next.files().among(old.files());
+    StoredFileSet others =
+        after.versions().stream()
+            .flatMap(TableVersion::allFiles)
+            .map(files -> files.minus(staying))
+            .reduce(StoredFileSet.EMPTY, StoredFileSet::plus);
+    return Optional.of(others).filter(_ -> others.size() <= staying.size());
   }
 
   private void completeSome() {

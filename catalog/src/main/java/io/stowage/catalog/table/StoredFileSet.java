@@ -81,6 +81,10 @@ record StoredFileSet(SortedMap<Long, BitSet> positions) {
         .sum();
   }
 
+  long size() {
+    return positions.values().stream().mapToLong(BitSet::cardinality).sum();
+  }
+
   boolean isEmpty() {
     return positions.values().stream().allMatch(BitSet::isEmpty);
   }

@@ -2,7 +2,6 @@ package io.stowage.catalog.table;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.job.TableChange;
@@ -11,15 +10,10 @@ import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.model.table.DataFile;
-import io.stowage.model.table.FileId;
-import io.stowage.model.table.FileIdRange;
-import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,18 +26,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.BiFunction;
-import java.util.function.Function;
 import java.util.function.IntSupplier;
-import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Stores the tables, the pins on their versions, and the holders of their files. A file is
- * <em>live</em> while a current, pinned or kept version includes it.
+ * Stores the tables and the pins on their versions. A file is <em>live</em> while a current, pinned
+ * or kept version includes it.
  *
  * <p>A table is found by its {@linkplain StorageKeys key}.
  */
@@ -121,6 +111,14 @@ public final class TableMetadataStore {
 
   public NextVersionBuilder nextVersions() {
     return new NextVersionBuilder(this, nameOf, clusterVersion);
+  }
+
+  public ReplicaDirectory replicas() {
+    return new ReplicaDirectory(this, liveFiles);
+  }
+
+  public DerivedDataKeeper derivedData() {
+    return new DerivedDataKeeper(this, clusterVersion);
   }
 
   public KeptVersionStore keptVersions() {
@@ -208,14 +206,6 @@ public final class TableMetadataStore {
     return versionSet.current().stream()
         .flatMap(version -> Stream.of(version.files(), version.deletionVectors().files()))
         .flatMap(files -> versionSet.files(files.after(number)));
-  }
-
-  /** The different lists of workers that hold the own files of a current or kept version. */
-  public List<List<WorkerId>> holderListsOf(TableVersion version) {
-    return TableVersionSet.EMPTY
-        .with(liveFiles.groupsOf(version))
-        .holderLists(version.ownFiles())
-        .toList();
   }
 
   /** Returns the version of a table that an attempt has pinned, with all its second layouts. */
@@ -354,84 +344,17 @@ public final class TableMetadataStore {
     }
   }
 
-  /**
-   * Empties each second layout that has lost a file for good, so that the rest of its files are
-   * deleted and a refresh builds it again.
-   *
-   * @param mayServe whether a worker serves, or is still expected to come back
-   * @param sequence gives the new versions their numbers
-   */
-  public void emptyLostLayouts(Predicate<WorkerId> mayServe, LongSupplier sequence) {
-    List<String> keys = new ArrayList<>(keysWithSecondLayouts(versionSets));
-    if (clusterVersion.getAsInt() >= SoftwareRelease.PRIVATE_LAYOUT_LOSS_VERSION) {
-      keys.addAll(keysWithSecondLayouts(privateVersionSets));
-    }
-    for (String key : keys) {
-      TableVersionSet versionSet = versionsOf(key);
-      TableVersion version = versionSet.current().orElseThrow();
-      for (SecondLayout layout : version.table().secondLayouts()) {
-        if (!versionSet.isHeld(version, layout, mayServe)) {
-          long number = sequence.getAsLong();
-          TableManifest current = manifest(key).orElseThrow();
-          publish(key, SecondLayoutChanges.emptied(current, layout, number), number);
-        }
-      }
-    }
-  }
-
-  /** Has the jobs that made the tables with this file run in full the next time. */
-  public void endRecipesOf(FileId file, LongSupplier sequence) {
-    for (String key : tablesOf(file).sorted().toList()) {
-      table(key)
-          .flatMap(Table::recipe)
-          .flatMap(_ -> manifest(key))
-          .filter(
-              old ->
-                  old.files().stream()
-                      .flatMap(DataFile::storedFiles)
-                      .anyMatch(own -> own.id().equals(file)))
-          .map(
-              old ->
-                  new TableManifest(
-                      old.table().withRecipe(Optional.empty()), old.files(), old.layouts()))
-          .ifPresent(next -> publish(key, next, sequence.getAsLong()));
-    }
-  }
-
-  /** Keeps the stored joins of a table current, which has just got the same rows in other files. */
-  public void carryStoredJoinsOver(Table before, Table after, LongSupplier sequence) {
-    for (String key : keysWithSecondLayouts(versionSets)) {
-      TableVersion version = versionsOf(key).current().orElseThrow();
-      List<SecondLayout> layouts =
-          version.table().secondLayouts().stream()
-              .map(layout -> layout.carriedOver(before, after))
-              .toList();
-      if (!layouts.equals(version.table().secondLayouts())) {
-        TableManifest old = manifest(key).orElseThrow();
-        publish(
-            key,
-            new TableManifest(old.table().withSecondLayouts(layouts), old.files(), old.layouts()),
-            sequence.getAsLong());
-      }
-    }
-  }
-
   /** The tables whose current version has second layouts, in the order of their names. */
   public List<TableVersionSet> withSecondLayouts() {
     return keysWithSecondLayouts(versionSets).stream().map(this::versionsOf).toList();
   }
 
-  private List<String> keysWithSecondLayouts(Map<String, TableVersionSet> among) {
+  List<String> keysWithSecondLayouts(Map<String, TableVersionSet> among) {
     return among.entrySet().stream()
         .filter(each -> each.getValue().current().filter(it -> !it.layouts().isEmpty()).isPresent())
         .map(Map.Entry::getKey)
         .sorted(Comparator.comparing(nameOf))
         .toList();
-  }
-
-  /** Whether a file is live, and belongs to a second layout. */
-  public boolean isInSecondLayout(FileId file) {
-    return tablesOf(file).anyMatch(name -> versionsOf(name).isInSecondLayout(file));
   }
 
   /** Has a table's current version carry the name that the table has now. */
@@ -451,124 +374,15 @@ public final class TableMetadataStore {
     store(name, versionsOf(name).succeededBy(Optional.empty()).pruned(this::isPinned));
   }
 
-  public boolean hasFilesOf(long attempt) {
-    return liveFiles.has(attempt);
-  }
-
-  /** The tables that a file is live in. */
-  public Stream<String> tablesOf(FileId file) {
-    return liveFiles.keysOf(file.attempt()).stream()
-        .filter(name -> versionsOf(name).holders(file).isPresent());
-  }
-
-  /** Empty unless the file is live. */
-  public Optional<List<WorkerId>> holders(FileId file) {
-    return liveFiles.holders(file);
-  }
-
-  /**
-   * The present {@link #holders} of these files. Call it without the lock, as kept files are slow.
-   */
-  public Function<FileId, Optional<List<WorkerId>>> holdersOf(List<FileId> files) {
-    Map<FileId, List<WorkerId>> inTables = new HashMap<>();
-    files.forEach(
-        file -> liveFiles.holdersInTables(file).ifPresent(holders -> inTables.put(file, holders)));
-    KeptFileStore kept = liveFiles.kept().snapshot();
-    return file ->
-        Optional.ofNullable(inTables.get(file))
-            .or(() -> kept.get(file.attempt()).flatMap(group -> group.holders(file)));
-  }
-
-  /** The sizes and checksums of these live files. */
-  public List<DataFile> filesForCopying(List<FileId> files) {
-    return liveFiles.filesForCopying(files);
-  }
-
-  /** The deletion vectors that a data file has in any version of any table. */
-  public Stream<FileId> deletionVectorsOf(FileId file) {
-    return liveFiles.keysOf(file.attempt()).stream()
-        .flatMap(key -> versionsOf(key).deletionVectorsOf(file));
-  }
-
-  /** How many live files each worker holds. */
-  public Map<WorkerId, Long> replicaCounts() {
-    return liveFiles.holdings().files();
-  }
-
-  /** The size of the live files that each worker holds. */
-  public Map<WorkerId, Long> replicaBytes() {
-    return liveFiles.holdings().bytes();
-  }
-
-  /** The {@link FileDigests} of the live files that a worker holds. */
-  public List<Long> replicaDigests(WorkerId worker) {
-    return liveFiles.holdings().digestsOf(worker);
-  }
-
-  /** The attempts of a range in which a worker is listed for any file, in order. */
-  public List<Long> attemptsOf(WorkerId worker, FileIdRange range) {
-    return liveFiles.holdings().holdsAny(worker)
-        ? liveFiles.attemptsOf(worker, range).toList()
-        : List.of();
-  }
-
-  /**
-   * Gives new holders to those of these files that are live. Returns the files whose holders
-   * changed.
-   */
-  public List<FileId> changeHolders(
-      Collection<FileId> files, BiFunction<FileId, List<WorkerId>, List<WorkerId>> change) {
-    List<FileId> changed = new ArrayList<>();
-    files.stream()
-        .collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()))
-        .forEach(
-            (attempt, ids) ->
-                liveFiles
-                    .group(attempt)
-                    .ifPresent(group -> changed.addAll(changeHolders(group, ids, change))));
-    return changed;
-  }
-
-  private List<FileId> changeHolders(
-      AttemptFileGroup group,
-      List<FileId> files,
-      BiFunction<FileId, List<WorkerId>, List<WorkerId>> change) {
-    Map<Integer, List<WorkerId>> changes = new TreeMap<>();
-    for (FileId file : files) {
-      int index = group.indexOf(file);
-      if (holders(file).isPresent()) {
-        List<WorkerId> holders = change.apply(file, group.holders(index));
-        if (!holders.equals(group.holders(index)) && changes.put(index, holders) == null) {
-          liveFiles.holdings().recount(group, index, group.holders(index), holders);
-        }
-      }
-    }
-    for (String key : liveFiles.keysOf(group.attempt)) {
-      TableVersionSet versionSet = versionsOf(key);
-      var own = Maps.filterKeys(changes, index -> versionSet.needs(group.attempt, index));
-      if (!own.isEmpty()) {
-        setsFor(key)
-            .put(key, versionSet.with(List.of(versionSet.group(group.attempt).withHolders(own))));
-      }
-    }
-    if (!changes.isEmpty()) {
-      liveFiles.kept().changeHolders(group.attempt, changes);
-    }
-    return changes.keySet().stream().map(group::id).toList();
-  }
-
-  /** See {@link LiveFileIndex#missingFrom}. */
-  public List<FileId> missingFrom(WorkerId worker, Set<FileId> present, FileIdRange range) {
-    return liveFiles.missingFrom(worker, present, range);
-  }
-
-  /** See {@link LiveFileIndex#filesAfter}. */
-  public List<DataFile> filesAfter(Optional<FileId> after, int replicas) {
-    return liveFiles.filesAfter(after, replicas);
-  }
-
   boolean isPinned(TableVersion version) {
     return pins.contains(version.number());
+  }
+
+  /**
+   * Stores a table whose versions and files are as they were. The caller counts the new holders.
+   */
+  void storeHolders(String key, TableVersionSet next) {
+    setsFor(key).put(key, next);
   }
 
   private void store(String key, TableVersionSet next) {

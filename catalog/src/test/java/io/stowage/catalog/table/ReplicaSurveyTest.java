@@ -16,12 +16,14 @@ import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import java.io.ByteArrayInputStream;
@@ -43,6 +45,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The survey that remembers must agree with one that starts afresh, with all long lists of files on
@@ -99,6 +102,71 @@ class ReplicaSurveyTest {
           .as("step " + step)
           .isEqualTo(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs());
     }
+  }
+
+  /** It examines only the files that a new version has added or given up. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void andWhileATableChangesBesideItsReaders(long seed) throws IOException {
+    var s = new CatalogTestDriver(catalog, 6);
+    var random = new Random(seed);
+    writeHashed(s, "t", 12);
+    List<Long> readers = new ArrayList<>();
+    for (int step = 0; step < 120; step++) {
+      int worker = random.nextInt(6);
+      switch (random.nextInt(9)) {
+        case 0 -> s.kill(w(worker));
+        case 1, 2 -> s.join(spec(worker, "m" + worker), filesOf(w(worker)));
+        case 3 -> readers.add(s.start("copy" + step, "t").job());
+        case 4 -> {
+          readers.forEach(s::cancel);
+          readers.clear();
+        }
+        case 5 -> repair(s, find(ALL));
+        default -> replaceSomeFiles(s, random);
+      }
+      if (random.nextBoolean()) {
+        assertThat(find(ALL))
+            .as("step " + step)
+            .isEqualTo(reloaded().read(new CatalogQuery.FindRepairs(ALL)).repairs());
+      }
+    }
+  }
+
+  /** Adds two files on any workers, and drops up to two. */
+  private static void replaceSomeFiles(CatalogTestDriver s, Random random) {
+    Table table = s.table("t");
+    List<DataFile> old = s.files("t");
+    CatalogTestDriver.RunningJob job = s.start("t", "t");
+    List<DataFile> added = new ArrayList<>();
+    for (int task = 0; task < 2; task++) {
+      WorkerId[] holders =
+          random
+              .ints(0, 6)
+              .distinct()
+              .limit(3)
+              .mapToObj(CatalogTestDriver::w)
+              .toArray(WorkerId[]::new);
+      added.add(
+          CatalogTestDriver.file(
+              job, task, old.get(random.nextInt(old.size())).interval(), holders));
+    }
+    var rows =
+        new TableChange.Append(
+            table.layoutVersion(),
+            table.layout(),
+            List.of(),
+            CatalogTestDriver.statistics(0, 9),
+            added);
+    List<FileId> dropped =
+        random
+            .ints(random.nextInt(3), 0, old.size())
+            .distinct()
+            .mapToObj(i -> old.get(i).id())
+            .toList();
+    s.commit(
+        job,
+        new TableChange.ChangeRows(rows, List.of(), dropped, List.of(), List.of(Privilege.DELETE)));
   }
 
   @Test

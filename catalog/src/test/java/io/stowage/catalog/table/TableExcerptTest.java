@@ -3,7 +3,9 @@ package io.stowage.catalog.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
@@ -23,6 +25,7 @@ import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,6 +57,8 @@ class TableExcerptTest {
           name -> name,
           (lost, _) -> expectedLosses.add(lost),
           NEWEST);
+  private final ClusterTopology topology = threeWorkers();
+  private boolean mergedAmongFewer;
   private long attempt = 1;
   private int task;
 
@@ -86,6 +91,7 @@ class TableExcerptTest {
       for (int step = 0; step < 50; step++) {
         apply(random.nextInt(20) == 0 ? alterFields(manifest().table()) : randomChange(manifest()));
         checkRandomSelection();
+        checkCompactionCandidates();
         if (random.nextInt(10) == 0) {
           var saved = new TableVersionSetFormat.Encoder().encode(tables.versionsOf("t"));
           tables =
@@ -98,6 +104,7 @@ class TableExcerptTest {
         }
       }
     }
+    assertThat(mergedAmongFewer).isTrue();
   }
 
   /** The catalog must list just the files that the selection includes of the whole list. */
@@ -134,6 +141,26 @@ class TableExcerptTest {
         .isEqualTo(manifest().listing(selection).files());
   }
 
+  /** A compaction must take the same of the candidates as of the whole list. */
+  private void checkCompactionCandidates() {
+    var selector = new CompactionFileSelector(CompactionPolicy.MAJOR, topology);
+    TableManifest candidates = FragmentedTableFinder.candidatesOf(tables.versionsOf("t"));
+    List<CompactionFileSelector.FileMerge> merges = selector.select(manifest());
+    assertThat(selector.select(candidates)).containsExactlyInAnyOrderElementsOf(merges);
+    for (String layout : manifest().layouts().keySet()) {
+      var part = new TablePart.InLayout(layout);
+      assertThat(selector.select(candidates.part(part)))
+          .isEqualTo(selector.select(manifest().part(part)));
+    }
+    mergedAmongFewer |= !merges.isEmpty() && candidates.files().size() < manifest().files().size();
+  }
+
+  private static ClusterTopology threeWorkers() {
+    var catalog = new InMemoryCatalog(InstantSource.system());
+    var _ = new CatalogTestDriver(catalog, 3);
+    return catalog.topology();
+  }
+
   /** Renames the only field, or drops it for a new one. */
   private TableChange alterFields(Table table) {
     Field field = table.fields().getFirst();
@@ -162,7 +189,7 @@ class TableExcerptTest {
 
     assertThat(tables.manifest("t")).as("after %s", change).contains(manifest());
     assertThat(tables.heapBytes()).isEqualTo(expected.heapBytes());
-    assertThat(tables.replicaCounts()).isEqualTo(expected.replicaCounts());
+    assertThat(tables.replicas().replicaCounts()).isEqualTo(expected.replicas().replicaCounts());
     // The catalog keeps them sorted.
     assertThat(losses).containsExactlyInAnyOrderElementsOf(expectedLosses);
     losses.clear();

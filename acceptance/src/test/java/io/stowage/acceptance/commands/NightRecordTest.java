@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.client.CoordinatorConnector;
 import io.stowage.cli.night.JobGraphRunner;
+import io.stowage.coordinator.replay.MembersAgree;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -18,9 +19,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the record of a night shows, and what a mend keeps of the tables that it puts back. */
+@ExtendWith(MembersAgree.class)
 final class NightRecordTest {
   private static final String LOAD = "INSERT INTO t SELECT k, ${DAY} FROM source";
 

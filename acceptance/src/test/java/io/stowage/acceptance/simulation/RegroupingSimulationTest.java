@@ -2,10 +2,13 @@ package io.stowage.acceptance.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.coordinator.replay.MembersAgree;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 
+@ExtendWith(MembersAgree.class)
 class RegroupingSimulationTest {
   /** {@code -Dseeds=200} runs more. */
   @Test

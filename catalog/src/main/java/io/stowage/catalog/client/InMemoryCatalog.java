@@ -12,11 +12,22 @@ import java.util.Optional;
 
 /** The production state machine without a log, for tests and simulation. */
 public final class InMemoryCatalog implements Catalog {
+  /** Stands where the log would, and applies each command to the state. */
+  public interface CommandApplier {
+    <R> R apply(CatalogState state, CatalogCommand<R> command, CatalogTime now);
+  }
+
   private final CatalogState state = new CatalogState();
   private final InstantSource clock;
+  private final CommandApplier applier;
 
   public InMemoryCatalog(InstantSource clock) {
+    this(clock, CatalogState::apply);
+  }
+
+  public InMemoryCatalog(InstantSource clock, CommandApplier applier) {
     this.clock = clock;
+    this.applier = applier;
   }
 
   @Override
@@ -27,7 +38,9 @@ public final class InMemoryCatalog implements Catalog {
               .propose(
                   command,
                   CommandLog.of(
-                      each -> Optional.of(state.apply(each, CatalogTime.exactly(clock.millis())))))
+                      each ->
+                          Optional.of(
+                              applier.apply(state, each, CatalogTime.exactly(clock.millis())))))
               .orElseThrow();
       case CatalogRead<R> query -> state.read(query);
     };

@@ -9,6 +9,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.coordinator.maintenance.AuditJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJob;
+import io.stowage.coordinator.replay.MembersAgree;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ResultPermit;
 import io.stowage.model.access.BuiltInUsers;
@@ -22,12 +23,14 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No row leaves without a record. Ann owns {@code t}, which Eve may read as one of finance. */
+@ExtendWith(MembersAgree.class)
 class AuditTest extends InMemoryClusterTestBase {
   private static final String DENIED = "42501";
   private static final String GAPLESS =

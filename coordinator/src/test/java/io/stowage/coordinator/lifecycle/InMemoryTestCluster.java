@@ -17,6 +17,7 @@ import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.coordinator.engine.ForwardingAttemptExecution;
 import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.replay.CommandRecorder;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
@@ -73,7 +74,8 @@ public final class InMemoryTestCluster implements AutoCloseable {
 
   private final Path folder;
   private volatile Duration skipped = Duration.ZERO;
-  private final InMemoryCatalog catalog = new InMemoryCatalog(() -> Instant.now().plus(skipped));
+  private final InMemoryCatalog catalog =
+      new InMemoryCatalog(() -> Instant.now().plus(skipped), CommandRecorder.ifAskedFor());
   private final InProcessEngine engine;
   private final List<TestCoordinator> coordinators = new ArrayList<>();
   private final Set<WorkerId> losingNextPing = ConcurrentHashMap.newKeySet();

@@ -3,11 +3,13 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.coordinator.replay.MembersAgree;
 import io.stowage.coordinator.session.ResultPermit;
 import io.stowage.model.access.BuiltInUsers;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -15,6 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * What roles mean for the features that PostgreSQL lacks, and where Stowage is stricter. Ann owns
  * {@code t}, which Eve may read as a member of finance, which is a member of staff.
  */
+@ExtendWith(MembersAgree.class)
 class RolesTest extends InMemoryClusterTestBase {
   private static final String DENIED = "42501";
   private static final String COUNT = "SELECT count(*) FROM t";

@@ -11,6 +11,7 @@ import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.node.LoginAccountLookup;
+import io.stowage.coordinator.replay.CommandRecorder;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.session.ClientSession;
@@ -32,7 +33,8 @@ import java.util.UUID;
 
 /** The real catalog and coordinator without sockets, and one superuser's session on them. */
 public final class InProcessCoordinator implements AutoCloseable {
-  private final InMemoryCatalog catalog = new InMemoryCatalog(InstantSource.system());
+  private final InMemoryCatalog catalog =
+      new InMemoryCatalog(InstantSource.system(), CommandRecorder.ifAskedFor());
   private final JobService jobs;
   private final ClientSession session;
 

@@ -3,6 +3,7 @@ package io.stowage.acceptance.simulation.catalog;
 import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.codec.CatalogRequestCodec;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.reply.CommitReply;
@@ -16,6 +17,7 @@ import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.state.CommandLog;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.coordinator.replay.CommandRecorder;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -50,6 +52,7 @@ public final class SimulatedCatalogGroup {
   private final Set<Integer> rolledBack = new HashSet<>();
   private final DelayedCommitInjector delayedCommits;
   private final DelayedBeginInjector delayedBegins;
+  private final InMemoryCatalog.CommandApplier applier = CommandRecorder.ifAskedFor();
   private CommandObserver observer = (_, _) -> {};
   private CatalogState state = new CatalogState();
   private boolean keepsHistory;
@@ -160,14 +163,17 @@ public final class SimulatedCatalogGroup {
                   .propose(
                       command,
                       CommandLog.of(
-                          each -> Optional.of(state.apply(each, CatalogTime.exactly(millis)))))
+                          each ->
+                              Optional.of(applier.apply(state, each, CatalogTime.exactly(millis)))))
                   .orElseThrow();
         };
     if (request instanceof CatalogCommand<R> command) {
       if (!keepsHistory && peek(new CatalogQuery.ReadHistoryStatus()).hasEvictable()) {
         var _ =
-            state.apply(
-                new HistoryCatalogCommand.EvictHistory(Map.of(), 0), CatalogTime.exactly(millis));
+            applier.apply(
+                state,
+                new HistoryCatalogCommand.EvictHistory(Map.of(), 0),
+                CatalogTime.exactly(millis));
       }
       observer.applied(command, Objects.requireNonNull(reply));
     }

@@ -75,7 +75,7 @@ Packing them is then only a change of representation, a few thousand files after
   Renaming, dropping and committing 2,000 tables allocated 524 MB, and about 200 MB of that was a copy of a whole page for each changed key. A page that has just changed is now in runs of about 512 bytes, and a change copies one: 333 MB, with the same stored pages. The time was not measured again. Changing pages in place was rejected, because copies, streams and values all share them.
   A page now resumes its search where the last one ended. That took 3,000 tables from 2,844 and 2,157 ms to 2,115 and 1,421, in two rounds on a very busy machine.
 - RESTORE reads each file's holders, a purge takes each file out of the workers' counts, and a small commit adds up the rows of all files. These are loops over arrays.
-- After each commit, the searches for repairs and for compactions examine the whole table again, though without the lock.
+- The searches for repairs, compactions and outgrown ranges each pass over all tables, though not over their files.
 
 ## Three nights at 70 TB
 `./stowage bench catalog-nights`, once, with the optimizing compiler and at a load of 80 to 140 on 32 cores. The times of waits and of the restart are therefore upper bounds.
@@ -89,6 +89,43 @@ Packing them is then only a change of representation, a few thousand files after
 | A restart | 60 s | 129 s |
 
 The first try had tables of days of 5 TB, which the system began to widen while they were loaded.
+
+### Where that time went
+async-profiler ran beside two further runs, with 3,000 jobs a night, at loads of 100 to 340. Elapsed times mean little there, so the figures are the catalog's processor seconds.
+
+| Cause | What was done | Before | After |
+|---|---|---|---|
+| A restarting member decoded each request before declining it. After a purge 600 workers ask about thousands of files each, ten times a second until there is a leader. | Only a leader decodes | 69 | 0 |
+| After each INSERT of a day, the search for compactions made an object of each file of the table | It lists only the subpartitions that were written twice or have lost rows | 69 | 5 |
+| The search for repairs examined every file of a table that had a new version | It examines those that did not stay current in the same layout | 74 | 21 |
+| The collector copied the searches' lists, and aimed at pauses of 200 ms | The two above, and a goal of 50 ms, which was not measured alone | 74 | 9 |
+
+Of the collector's pauses, 231 took over 100 ms before and 12 after. The restart had also been timed with the start of three real workers, which the benchmark added by mistake.
+It now needs about 20 processor seconds in a row: 8 for the snapshot of 95 MB, 8 for the log after it, and the rest to start. At a load of 220 that still took over a minute.
+
+In the nights, no command or read held the state's lock for more than 24 ms of processor time, and applying a job's commands takes 1 to 2 ms. The probe still waited up to 451 ms, so the rest is spent waiting for a core or the disk, or in the collector.
+The remainder of a job's 15 ms is the periodic searches and the compiler, which follow the night's length and not its jobs, and coding and sending messages.
+
+A wrong guess: the profile put a fifth of an INSERT into the lookup of an attempt in an immutable map, and we blamed linear probing. Guava's map changed nothing. The samples belong to the loop that follows, which adds up the rows of all files.
+
+**Still over 100 ms.**
+
+| Command | Processor time | What stands in the way | To try |
+|---|---|---|---|
+| A purge of 657,000 files and 1,095 versions | 341 ms in code that runs for the first time | Each file leaves its workers' counts and digests, and each version leaves several pages | Hide the table at once, and let expiry end its versions, which already goes in steps. Erasure and quotas must then wait for those steps. |
+| A COMMIT of many tables | 0.5 ms for each | The history is 70% of it, and no single part of that is over a seventh | One entry in the history for the whole transaction, spread over its tables by later commands |
+
+A purge no longer builds empty lists of holders for the files that it ends, which had been half of what ending the versions cost.
+
+## The four stress runs
+Once each, after all of the above, at loads of 170 to 270.
+
+| Figure | Goal | Measured |
+|---|---|---|
+| The idle catalog after a second night, over the first | 2 | 1.3, with 0.06 and 0.08 cores |
+| A job on one day of 1,095, over one of 30 | 1.5 | 0.8, with 0.23 and 0.20 s |
+| Attempts for each job of 32 writers of different days | 1.1 | 1.0 |
+| A table of 1,096 days in 600 slices is copied, sorted, altered, updated, regrouped and compacted | It works | It does. It has one file for each day; [a full one](widths-that-pay.md#years-of-days) was tried on stand-ins. |
 
 ## Conditions on system tables
 The simplifier went through the whole condition for each row, so an IN list cost its length times the rows. Rows now pass the workers' compiled filter, in batches that double, so that a LIMIT still reads few.

@@ -81,6 +81,13 @@ The first try at the sort killed the catalog, which decoded the whole replaced v
 
 A file that holds several small days was not built: pruning, REPLACE SUBPARTITION and the conflicts of writers all rely on a file's one value. Instead a table with small days does not follow a much wider group.
 
+## What is left
+| Goal | What stands in the way | To try |
+|---|---|---|
+| A rewrite by ranges of days | One job writes all days, so a lost coordinator repeats them all, and beyond 4,000 days it is refused. All files of a version have one order and one set of types, so a half-rewritten table cannot be published. | Rewrite each range into a transaction's private copy, which is published once. Writers of the days that are done must then be caught up, as a background rewrite does for appended rows. |
+| A small day in fewer files than slices | A task reads one slice, from a worker of its copyset. A file that covered several would be on the wrong workers for all but one, and a file of several days has no single value. | A file of several closed days in one slice, with a stripe and a count of rows for each day. Compaction would make it, and REPLACE SUBPARTITION would delete a stripe. |
+| Widening that moves only the rows whose workers change | That would be 1.5 times the table with three copies, and we measured 2.5. Holders that do not compute their own cut files are sent them, just before repair moves half of those away. | Find out why holders declined to compute. Or let a wider slice read its part of an uncut file, so that only the half that leaves is ever written. |
+
 ## Load
 [Mirrors](mirrors.md) have since replaced this rule.
 

@@ -128,7 +128,8 @@ public final class CatalogNightsCommand implements Callable<Integer> {
         Catalog catalog = new RemoteCatalog(transport, cluster.addressesOf("catalog"));
         load(new StoredTableLoader(catalog, workers), catalog.topology().groupWidths());
         figures = measure(cluster, catalog, system);
-        Catalog patient = new RemoteCatalog(transport, cluster.addressesOf("catalog"), LONGEST_RESTART);
+        Catalog patient =
+            new RemoteCatalog(transport, cluster.addressesOf("catalog"), LONGEST_RESTART);
         figures.add("restart_s", secondsToRestart(cluster, patient));
       }
     }

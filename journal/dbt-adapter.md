@@ -20,3 +20,4 @@ The macro that gave dbt-postgres a layout turned contracts off, and a foreign ke
 
 A cast to a contract's VARCHAR(n) would have cut longer texts off, so that is a CHECK too.
 The test builds the same project on PostgreSQL with materializations that make every table anew, and compares eleven tables after a second day.
+It passed again once [rows could be held](held-rows.md), as did `DbtTranscriptTest`. dbt-postgres itself has still not run: conda-forge's packages that were at hand lack it, and PyPI could not be reached.

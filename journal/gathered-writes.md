@@ -36,6 +36,8 @@ Three workers, on a host with a load of over 100 on 32 cores, so times are rough
 With psycopg the client is now the limit.
 
 ## What failed
+[Holding rows](held-rows.md) has since lifted much of the first three.
+
 - **JDBC stays far below PostgreSQL.** The driver sends a Sync after about 250 executions and waits, so its rate is 250 rows for each job's fixed cost. A key's violation must be told at that Sync, which takes a job.
 - `reWriteBatchedInserts` did not help batches of 1,000 rows: the driver cuts each into six statements of different texts, which are six jobs.
 - **pandas gains nothing.** Through psycopg2 it sends statements of 1,000 literal rows and waits for each. Parsing and binding take a third of its time, and the job the rest.

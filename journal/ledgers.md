@@ -21,3 +21,4 @@ ON CONFLICT is used for the ledger because it refuses a table without the key, t
 ## What it costs, and what was checked
 A load is a listing, a query of the ledger between the least and the greatest listed name, an INSERT for each 10,000 new files, the load itself and a COMMIT. With no new file it writes no row.
 `MinioLocationTest` stops a loader before its requests to the catalog in turn, adds a file and runs a rival, with and without declaring the first one's coordinator dead. Every file's rows were stored once.
+That was repeated with `-Dledger.stride=1` once [rows could be held](held-rows.md), with the same result.

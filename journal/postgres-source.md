@@ -22,6 +22,10 @@ Loading 3 million rows of five columns onto four workers, alternately, on a host
 | A pipe of two COPYs | 7.5 | 3.8 | 4.5 | 4.0 |
 | `read_postgres` | 2.6 | 1.1 | 1.6 | 1.7 |
 
+A later build took 6.8, 4.2 and 3.9 s for the pipe, and 2.0, 1.5 and 0.9 s for `read_postgres`, at a load of 90. `PostgresSourceTest` still found each read of a changing table equal to one moment of it.
+
+A composite was first read as its text, like any type that we lack. But a row of NULLs is NULL and its text is not, so such a column is now refused unless the call asks for its text.
+
 ## REPEATABLE READ
 | Option | Outcome |
 |---|---|

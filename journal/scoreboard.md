@@ -228,6 +228,9 @@ Timed alternately on one quiet machine of 32 cores. Every answer was right.
 | Processor ms a job | 395; 359; 367 | 299; 302; 306 | half |
 | MB a job | 3.77 | 4.16 | at most 5% more |
 
+That figure includes the blocks that a worker hands to itself, and those are what grew. One cold run of 40 of these jobs with each build, four at a time, counted 13.2 MB of them at 04b6a0b5 and 26.6 at 81b10751c.
+Exchanges between workers fell from 30.2 to 27.3 MB, and copies from 58.3 to 55.5. Half of the growth was in `reused_barcodes`. The likely cause, which was not traced, is that a worker's own blocks count at the size in which it holds them.
+
 | `tpcds` | 04b6a0b5 | ecdc44b25 | Goal |
 |---|---|---|---|
 | Jobs an hour | 93,484; 99,457; 103,140 | 133,442; 138,908; 159,080 | |

@@ -52,6 +52,21 @@ The first pair led to the replay, and to letting one slow direction decide for b
 ## Spending less of a busy core lost on capped links
 With the lower shares of 3233ba2ae, and all else that came with them, `capped-links` did 6,630, 6,681 and 6,728 jobs an hour at 9b6177a85, against 7,999, 7,695 and 8,158 at 04b6a0b5, timed alternately.
 Copies took 486 to 516 MB against 365 to 407, and two runs repeated 20 and 43 tasks where the older build repeated none.
-The shares are back at their former values. That this was the cause is inferred, and the result has not been timed.
+The shares are back at their former values, but they were not the cause: 74c471ed8 did 6,639, 6,252 and 6,841 against 8,926, 7,552 and 8,014, with copies of 518 to 547 MB against 306 to 399.
 
 `SlowNetworkTest` twice failed for repeated tasks as well. A task that needs a full link is now hedged only if it has stalled or its worker is silent, since its repeat needs that link too.
+
+## A link that has just become slow
+We traced every copy of 40 jobs at scale 2, on eight workers whose links were capped at 12 Mbit/s after a warm-up. The machine's load was over 80, so workers were told that their cores were idle. Each line is one run, and its time means nothing.
+
+| MB of copies | In all | From tasks that could be repeated | Of those, written while the link was taken for free | Sent |
+|---|---|---|---|---|
+| Three late answers mark a link slow | 102 | 74 | 37 | 64 |
+| **One of over 500 ms does, if no other was fast** | 102 | 73 | 28 | 58 |
+
+Once a writer knew of its full link, holders computed over nine tenths of what they could. **The loss is in the first ten seconds.** The warm-up leaves upload windows of 14 to 22 MB, which is over nine seconds of the capped link.
+So the first tasks' files leave at once, third copies included, and nothing can be called back when the first late answer comes.
+04b6a0b5 probably began with small windows, since it took busy peers for a full link. That was not traced.
+
+**The goal for `capped-links`, 1.15 times 04b6a0b5 with no more bytes, is missed.** It was last timed at 0.83, before this change, whose 6 MB are a small part of the gap. What the change costs on starved machines with free links was not measured.
+Next, let a window that has not been filled for a few seconds shrink back, as TCP's does, and let a chunk that is on its way be withdrawn. A run whose links are capped from the start would tell whether anything but this transition was lost.

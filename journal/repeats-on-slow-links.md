@@ -22,4 +22,7 @@ Logs of the heartbeats and of each hedge showed three causes.
 Heartbeats now say whether the last transfers were long on the wire. A silence counts as possible congestion for four seconds, unless the port answers within 0.1 s, as that of a paused process does.
 The cost is that a machine which is cut off or frozen holds up tasks with much input for 4 s, and not 1.5.
 
+With that alone, three runs at a load of 170 had no hedges, but recalls wasted 1.0, 1.1 and 4.5%. They came in the first six seconds, before two workers had called their links slow, and they moved tasks between workers that were equally crowded.
+So a task that has fetched its own input now leaves only for a worker with no other work, unless it must. Three more runs then wasted 0, 0 and 0.6%.
+
 A repeat is priced by its unpacked bytes, as `retry_bytes` counts it, and the allowance is earned by bytes on the wire. So the true share is several times smaller.

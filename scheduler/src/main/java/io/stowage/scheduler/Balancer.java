@@ -196,6 +196,7 @@ final class Balancer<T> {
   private Map<WorkerAgenda<T>, List<T>> offersOf(Batch<T> batch, double limit, long now) {
     WorkerAgenda<T> owner = batch.agenda;
     int unstarted = batch.size() - keptTasksOf(batch);
+    boolean mustLeave = owner.condition.isLagging() || batch.crowdedTime() > 0;
     Map<WorkerAgenda<T>, List<T>> offers = new LinkedHashMap<>();
     batch.nodes.reversed().stream()
         .limit(Math.min(unstarted, MOST_TASKS_SEARCHED * owner.cores()))
@@ -204,6 +205,7 @@ final class Balancer<T> {
             task -> {
               for (WorkerAgenda<T> helper : fleet.helpersFor(task, owner, now)) {
                 if (isAvailable(helper)
+                    && (mustLeave || facts.isCheapToRefetch(task.subject, helper.worker))
                     && helper.timeToEnd(task, task.time(), now)
                         < (helper.isIdle() ? limit : limit * BUSY_HELPERS_SHARE)
                     && (offers.size() < unstarted || offers.containsKey(helper))) {

@@ -74,6 +74,11 @@ public interface Facts<T> {
    */
   boolean isLimitedByLink(T task, WorkerId worker);
 
+  /** Whether it loses little if the task's input, once fetched, is fetched again by this worker. */
+  default boolean isCheapToRefetch(T task, WorkerId helper) {
+    return true;
+  }
+
   /** Whether a second run could stand in for one that may yet deliver. */
   boolean mayHedge(T task);
 

@@ -174,6 +174,14 @@ final class DispatchFacts implements Facts<TaskExecution> {
     return bytes;
   }
 
+  /** Links are known to be slow only after some seconds, but a helper's other work is known now. */
+  @Override
+  public boolean isCheapToRefetch(TaskExecution run, WorkerId helper) {
+    return !run.stage().receivesPartitions()
+        || load.queueNow(helper) < 1
+        || load.affordsRepeat(bytesOfRepeat(run));
+  }
+
   /** A repeat for a worker whose link has just filled would only fill it further. */
   private boolean awaitsFullLink(TaskExecution run) {
     boolean isInDoubt =

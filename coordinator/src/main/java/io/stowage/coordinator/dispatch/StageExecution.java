@@ -45,6 +45,7 @@ public final class StageExecution {
   private final List<TaskExecution> runs;
   private final StageNode<TaskExecution> node;
   private final boolean usesNetwork;
+  private final boolean receivesPartitions;
   private final boolean sharesWork;
   private final double workPerRow;
   private long outputsVersion;
@@ -87,6 +88,12 @@ public final class StageExecution {
         plan.nodes()
             .map(PhysicalPlan::operator)
             .anyMatch(it -> it instanceof Exchange || it.writesFiles());
+    this.receivesPartitions =
+        plan.nodes()
+            .anyMatch(
+                it ->
+                    it.operator() instanceof Exchange(ExchangeKind kind)
+                        && !(kind instanceof ExchangeKind.Broadcast));
     this.sharesWork =
         plan.nodes()
             .anyMatch(
@@ -216,6 +223,11 @@ public final class StageExecution {
   /** Whether its tasks download rows or send copies of files. */
   boolean usesNetwork() {
     return usesNetwork;
+  }
+
+  /** Whether each task downloads rows of its own. */
+  boolean receivesPartitions() {
+    return receivesPartitions;
   }
 
   /** The plan, in which exchanges that have relays read those. */

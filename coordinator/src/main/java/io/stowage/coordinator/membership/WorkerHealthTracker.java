@@ -185,13 +185,14 @@ final class WorkerHealthTracker {
     }
   }
 
-  /** A link that fills all at once holds up the very heartbeat that would have said so. */
-  boolean mayOnlyBeCongested(WorkerId worker) {
+  boolean hasFreeLink(WorkerId worker) {
+    return withFreeLink.contains(worker);
+  }
+
+  /** Whether it is silent, but would not yet be on a busy link. */
+  boolean isNewlySilent(WorkerId worker) {
     Observed known = observed.get(worker);
-    return known != null
-        && known.silent()
-        && !withFreeLink.contains(worker)
-        && !isOverdue(known, SILENT_AFTER_ON_BUSY_LINK);
+    return known != null && known.silent() && !isOverdue(known, SILENT_AFTER_ON_BUSY_LINK);
   }
 
   /** The evidence that heartbeats do not give, and that jobs report. */

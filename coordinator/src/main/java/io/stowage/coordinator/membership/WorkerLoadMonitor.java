@@ -131,9 +131,10 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     return links.size() * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
   }
 
+  /** A link that fills all at once holds up the very heartbeat that would have said so. */
   @Override
   public boolean mayOnlyBeCongested(WorkerId worker) {
-    return health.mayOnlyBeCongested(worker);
+    return health.isNewlySilent(worker) && (hasSlowLinks(worker) || !health.hasFreeLink(worker));
   }
 
   @Override

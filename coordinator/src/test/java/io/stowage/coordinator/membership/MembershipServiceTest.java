@@ -173,15 +173,15 @@ class MembershipServiceTest {
     WorkerHealthTracker tracker = a.loadMonitor().healthTracker();
     tick(2, workers.subList(0, 2));
     tracker.knocked(unheard, KnockAnswer.ACCEPTED, Duration.ofMillis(600));
-    assertThat(tracker.mayOnlyBeCongested(unheard)).isTrue();
+    assertThat(a.loadMonitor().mayOnlyBeCongested(unheard)).isTrue();
     tracker.knocked(unheard, KnockAnswer.ACCEPTED, Duration.ofMillis(1));
-    assertThat(tracker.mayOnlyBeCongested(unheard)).isFalse();
+    assertThat(a.loadMonitor().mayOnlyBeCongested(unheard)).isFalse();
 
     beat(a, workers);
     tick(2, workers.subList(0, 2));
-    assertThat(tracker.mayOnlyBeCongested(unheard)).isTrue();
+    assertThat(a.loadMonitor().mayOnlyBeCongested(unheard)).isTrue();
     tick(3, workers.subList(0, 2));
-    assertThat(tracker.mayOnlyBeCongested(unheard)).isFalse();
+    assertThat(a.loadMonitor().mayOnlyBeCongested(unheard)).isFalse();
     assertThat(a.loadMonitor().isSilent(unheard)).isTrue();
   }
 

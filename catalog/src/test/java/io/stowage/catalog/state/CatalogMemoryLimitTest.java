@@ -292,6 +292,9 @@ class CatalogMemoryLimitTest {
     }
     var query = new CatalogQuery.ReadTables(UserIdentity.ADMIN, needs);
     var reply = catalog.call(query);
+    // The codec's first use in a JVM allocates about as much as the limit below.
+    var nothing = new CatalogQuery.ReadTables(UserIdentity.ADMIN, List.of());
+    var _ = CatalogRequestCodec.encodeReply(nothing, catalog.call(nothing));
     var threads = (com.sun.management.ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
     assertThatThrownBy(() -> CatalogRequestCodec.encodeReply(query, reply))

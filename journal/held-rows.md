@@ -55,5 +55,5 @@ pandas and Spark have no upsert of their own. Each of their transactions now tak
 
 ## What was checked
 `batch_fuzzer.py` also sends such series, with literal and prepared rows, bad and repeated values, queries, savepoints and rollbacks, and cuts the connection after each of their first messages under a job key. It compares every reply with PostgreSQL's.
-Of seeds 1 to 120, two differed. At 58 the fuzzer returned to a savepoint over a write, which Stowage is documented to refuse; it now releases its savepoints.
+Of seeds 1 to 160, two differed. At 58 the fuzzer returned to a savepoint over a write, which Stowage is documented to refuse; it now releases its savepoints.
 At 120 a single upsert [fails with another code](../scripts/bugs/keys-upsert-of-own-key-has-other-code.py), with or without a transaction. That is open.

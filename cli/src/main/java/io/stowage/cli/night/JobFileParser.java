@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Gatherers;
 
 /**
  * Turns the text of a file into jobs. Jobs share no session, so the statements that share a
@@ -64,16 +65,23 @@ public final class JobFileParser {
   }
 
   private static boolean isSetting(SqlStatement statement) {
-    SqlToken verb = TokenCursor.of(statement.text()).peek();
-    return verb.is("set") || verb.is("reset");
+    return !(statement instanceof SqlStatement.Planned)
+        && TokenCursor.of(statement.text()).peek().isOneOf(Set.of("set", "reset"));
   }
 
   private List<ScriptJob> jobsIn(String text) {
     TokenCursor tokens = TokenCursor.of(text);
     int counted = 0;
     List<SqlStatement> statements =
-        StatementParser.parse(text).stream()
+        StatementParser.parseLazily(new TokenCursor(tokens.all().toList())).stream()
             .filter(it -> !(it instanceof SqlStatement.Empty))
+            .gather(
+                Gatherers.mapConcurrent(
+                    Runtime.getRuntime().availableProcessors(),
+                    statement -> {
+                      StatementParser.check(statement);
+                      return statement;
+                    }))
             .toList();
     var temporary = new TemporaryTableSpans(statements);
     for (int at = 0; at < statements.size(); at++) {

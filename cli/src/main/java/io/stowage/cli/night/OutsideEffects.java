@@ -163,6 +163,7 @@ final class OutsideEffects {
 
   /** Lists the inputs of all steps that are done, several at a time. */
   void listAhead(int concurrency) {
+    steps.members().parallelStream().filter(NightMember::isDone).forEach(this::inputsOf);
     List<ExternalInput> all =
         steps.members().stream()
             .filter(

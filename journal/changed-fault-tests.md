@@ -333,7 +333,7 @@ A model that wrote none of these changes read them, and agreed with the four ver
 | `SimulatedFleet`'s check against needless reruns | It exempts outputs on lagging holders | Follows the product, and is unchanged without slow workers |
 | `RegroupingScenario` | Odd seeds widen in steps | Half as many seeds widen in one job |
 | `SimulatedCluster`, `TransportShims`, `AdverseConditionsGenerator` | They draw more random numbers | As strict, but old seeds give other runs |
-| The tests of nights | They expect a mend where they expected `stale`. `aJobThatAnotherRunSendsTooEarlyIsNotLost` has another race in its place, and `aNightWhoseBeginningHasLeftTheHistoryIsRefused` is gone with that history. | Not confirmed to cover those two cases |
+| The tests of nights | They expect a mend where they expected `stale`. `aJobThatAnotherRunSendsTooEarlyIsNotLost` has another race in its place, and `aNightWhoseBeginningHasLeftTheHistoryIsRefused` is gone with that history. | [Read since](#the-tests-of-nights) |
 
 Two later changes have had no second reader. `store-long-transactions-keep-table-unregrouped` held once although nobody had fixed its bug. We do not know why, so it is marked as a race and may now hold or fail.
 `DeliveredPropertyVerifier` exempts a window from totals from its check of `single`, as it does the broadcast join that such a window runs as.
@@ -382,3 +382,19 @@ A model that wrote none of them read them at ac64abc91, and ran nothing.
 | `LinkPressureTest` (3233ba2ae) | **Right, and as strict.** The limit was lowered on purpose, from 80 to 56% unless the link is saturated, so the case moved from 0.7 to 0.5. A new test holds 0.7 to both outcomes. It is no fault test, and does not show that the new limit is better. |
 | `AuditTest.aReadIsRecordedBeforeItsFirstRowAndWithoutAnotherCommand` (36ee897fe) | **Right, but wider than needed.** Third copies are reported in the background, and the read must still take exactly one command. The filter hides all eleven kinds of `ReplicaCatalogCommand`, where `AddReplicas` would do. None of them writes an audit record of a read. |
 | `LedgerLoadTest`, on a ledger without a schema (fed4331af) | **Right, and stricter.** The old test asserted the bug, by which two users each loaded every file. The new one changes the search path between the loads. A temporary table's ledger still goes by the search path, and this class has no test of that. |
+
+## The tests of nights
+A model that wrote none of the redesign read every change to them since 04b6a0b5, and ran the doubtful cases on a cluster. Most now demand the mended rows where they demanded `stale`, which is stricter.
+**Two had been changed to accept a wrong result,** and both were bugs that an earlier release had fixed.
+
+| Test | What was lost | Now |
+|---|---|---|
+| `aCorrectedLoadIsNotAddedToTheFirst` | Its case of a renamed table had become one of a compacted table. The rows were doubled again, with the exit code 0. | [Fixed](bugs/night-corrected-load-doubles-rows.md). The case is back, with three more. |
+| `aSourceIsFollowedToTheNameThatTheNightGivesIt` | Under another name, it demanded that a correction goes unnoticed. | [Fixed](bugs/night-source-that-it-renames-is-unwatched.md), and back |
+| `aNightWhoseBeginningHasLeftTheHistoryIsRefused` | Nothing tested its successors: the refusal of an expired record, and of an earlier release's night. | Two cases, one with a key that 04b6a0b5 computed. Both held. |
+| `aJobThatAnotherRunSendsTooEarlyIsNotLost` | Its successor fences only a first run. | Another fences a mend. It held. |
+| `noTableIsEmptiedThatCannotBeFilledAgain`, `noLoadMeetsAConstraintThatItsFirstRunDidNot`, `andASumThatEveryNightMakesAnew` and the case of a job that is held back | They counted rows, left NULLs out, or no longer looked in between. | They compare all rows. |
+| `orIsStaleUntilTheFormerIsDropped` | A corrected index on a table that the night does not make had no case. | It has, and is mended. |
+| `aTransactionsTargetIsAnInputOfItsOtherWrites` | The case is gone of a transaction that edits a table, reads it, and writes another from constants. | Back, but **it expects `stale` where it expected 0**. The record has the reads of a whole step, and not of each statement. That errs on the safe side. |
+| `aLateFileIsLoadedAfterTheNextNight` | It no longer demands that the next night has nothing to do. | Left so. It compares the rows twice. |
+| `NightHistoryTest`, `UnseenSubpartitionsTest` | Deleted with their classes | A running job is now cancelled, which `NightWatchesTest` shows. `night-export-in-doubt-taken-for-late-file` has a job in doubt. |

@@ -10,4 +10,6 @@
 
 **Fix.** Any withdrawn write that may have loaded rows does, and so does one whose table others have since renamed or dropped.
 
-**Test.** `NightReceiptsTest.aCorrectedLoadIsNotAddedToTheFirst`
+The case of a RENAME came back with the record of nights, whose timelines go by names. `RenamedTables` now follows the table by its id, and the correction is stale.
+
+**Test.** `NightReceiptsTest.aCorrectedLoadIsNotAddedToTheFirst`, and the three after it

@@ -8,4 +8,6 @@
 
 **Fix.** It goes on under the new name, for a table that the night has not made, until that name means another table. The reader is then stale.
 
+It came back with the record of nights, whose timelines go by names. `RenamedTables` now follows the table by its id.
+
 **Test.** `NightWatchesTest.aSourceIsFollowedToTheNameThatTheNightGivesIt`

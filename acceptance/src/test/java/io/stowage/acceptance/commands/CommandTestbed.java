@@ -159,6 +159,11 @@ final class CommandTestbed implements AutoCloseable {
     assertThat(run.exit()).isEqualTo(1);
   }
 
+  /** Puts the catalog's clock forward. */
+  void skip(Duration time) {
+    cluster.skip(time);
+  }
+
   /** Breaks every client's connection. */
   void stopListening() {
     if (listening) {

@@ -363,6 +363,23 @@ final class NightChangesTest {
     assertThat(kilosOf("read_csv('@/two.csv')")).containsExactly("5");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefreshFollowsTheFilesOfItsView(boolean createsIt) throws Exception {
+    String create =
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS m AS SELECT kg FROM read_csv('@/in/a.csv');";
+    if (!createsIt) {
+      cluster.execute(inFolder(create));
+    }
+    String night =
+        (createsIt ? create : "") + "REFRESH MATERIALIZED VIEW m; CREATE TABLE t AS TABLE m";
+    runAndRunAgain(night);
+    deliver("in/a.csv", 66);
+
+    runAndRunAgain(night);
+    assertThat(kilosOf("t")).containsExactly("66");
+  }
+
   @Test
   void theNoticesOfAJobArePrinted() throws Exception {
     Files.writeString(folder.resolve("in/a.csv"), "kg\n1\n2\n3\n007\n");

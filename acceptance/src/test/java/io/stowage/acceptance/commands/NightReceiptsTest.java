@@ -3,6 +3,7 @@ package io.stowage.acceptance.commands;
 import static io.stowage.acceptance.commands.CommandTestbed.assertStale;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.stowage.acceptance.cluster.ExternalProcessRun;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -101,8 +103,13 @@ final class NightReceiptsTest {
     Files.delete(file);
     cluster.execute("DROP TABLE north");
     correctSource();
-    assertThat(run("monday", night).exit()).isEqualTo(1);
-    assertThat(keysOf("t")).hasSize(2).contains("7");
+    ExternalProcessRun mended = run("monday", night);
+    assertThat(mended.exit()).isEqualTo(1);
+    assertThat(mended.out())
+        .containsPattern(
+            input.equals("north") ? "] failed t .*north" : "] stale t .*input is gone");
+    // The rows of a stale job are carried over the mend of the others.
+    assertThat(keysOf("t")).containsExactly(input.equals("north") ? "1" : "2", "7");
   }
 
   @Test
@@ -295,6 +302,33 @@ final class NightReceiptsTest {
   }
 
   @Test
+  void aNightWhoseRecordHasExpiredIsRefused() throws Exception {
+    String night = "INSERT INTO t TABLE source";
+    run("monday", night).succeeded();
+    cluster.skip(Duration.ofDays(34));
+    run("tuesday", "SELECT 1").succeeded();
+    assertThat(run("monday", night).succeeded()).contains("in an earlier run");
+
+    for (int days : List.of(36, 329)) {
+      cluster.skip(Duration.ofDays(days));
+      run("after" + days, "SELECT 1").succeeded();
+      assertThat(run("monday", night).failed()).contains("monday has expired");
+    }
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @Test
+  void andSoIsOneThatAnEarlierReleaseHasBegun() throws Exception {
+    String night = "INSERT INTO t TABLE source";
+    // The key that cluster version 7 gave this job.
+    cluster.execute("SET job_key = 'monday/771d564029a8987f165b54267b59aa09-0'; " + night);
+
+    assertThatThrownBy(() -> CommandTestbed.runNight(cluster.url(), night, _ -> {}))
+        .hasMessageContaining("an earlier release has run the night monday");
+    assertThat(keysOf("t")).containsExactly("1");
+  }
+
+  @Test
   void aQueryOfTheCatalogsRunsOnce() throws Exception {
     String night = "SELECT pg_size_pretty(pg_table_size('t')); DROP TABLE t";
     run("monday", night).succeeded();
@@ -322,6 +356,43 @@ final class NightReceiptsTest {
 
     run("monday", corrected).succeeded();
     assertThat(keysOf(table)).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO r SELECT 2, 5",
+        "BEGIN; CREATE TABLE IF NOT EXISTS r (k int); INSERT INTO r (k) VALUES (2); COMMIT"
+      })
+  void norOnceSomebodyHasRenamedItsTable(String corrected) throws Exception {
+    run("monday", "INSERT INTO t TABLE source").succeeded();
+    cluster.execute("ALTER TABLE t RENAME TO r");
+
+    assertStale(run("monday", corrected), "has edited r.*--rerun");
+    assertThat(keysOf("r")).containsExactly("1");
+
+    cluster.execute("DELETE FROM r");
+    run("monday", corrected, "--rerun=monday.sql:1").succeeded();
+    assertThat(run("monday", corrected).succeeded()).doesNotContain("rerun");
+    assertThat(keysOf("r")).containsExactly("2");
+  }
+
+  @Test
+  void norOnceItHasMovedBehindTheNightsOwnRename() throws Exception {
+    String night = "%s; ALTER TABLE t RENAME TO r; %s";
+    run("monday", night.formatted("INSERT INTO t TABLE source", "")).succeeded();
+
+    assertStale(run("monday", night.formatted("", "INSERT INTO r TABLE source")), "has edited r");
+    assertThat(keysOf("r")).containsExactly("1");
+  }
+
+  @Test
+  void butARenamedTableMayBeLoadedAnew() throws Exception {
+    run("monday", "INSERT INTO t TABLE source").succeeded();
+    cluster.execute("ALTER TABLE t RENAME TO r");
+
+    run("monday", "TRUNCATE r; INSERT INTO r SELECT 2, 5").succeeded();
+    assertThat(keysOf("r")).containsExactly("2");
   }
 
   @Test
@@ -397,6 +468,7 @@ final class NightReceiptsTest {
           """
           DELETE FROM source WHERE k < 0; CREATE OR REPLACE TABLE r AS TABLE source | 1
           CREATE OR REPLACE TABLE r AS TABLE source; INSERT INTO source VALUES (7, 5) | 1
+          UPDATE source SET day = 6; TABLE source; CREATE TABLE r AS SELECT 1 AS k | 1
           UPDATE source SET day = 6; TABLE source | 0
           """)
   void aTransactionsTargetIsAnInputOfItsOtherWrites(String statements, int exit) throws Exception {
@@ -595,7 +667,8 @@ final class NightReceiptsTest {
     cluster.execute("INSERT INTO source VALUES (-1, 5), (-1, 5), (NULL, 5)");
 
     run("monday", night).succeeded();
-    assertThat(keysOf("t WHERE k IS NOT NULL")).containsExactly("1");
+    assertThat(keysOf("t"))
+        .containsExactlyElementsOf(night.contains("k < 0") ? List.of("1", "null") : List.of("1"));
   }
 
   @ParameterizedTest
@@ -706,7 +779,19 @@ final class NightReceiptsTest {
   }
 
   @Test
-  void aStaleJobKeepsItsRowsWhileOthersAreMended() throws Exception {
+  void alsoOnATableThatTheNightDoesNotMake() throws Exception {
+    String night = RELOAD + "CREATE %s INDEX i ON t (k)";
+    run("monday", night.formatted("")).succeeded();
+    run("monday", night.formatted("UNIQUE")).succeeded();
+
+    assertThat(cluster.column("SELECT indexdef FROM pg_indexes WHERE tablename = 't'"))
+        .singleElement()
+        .asString()
+        .contains("UNIQUE");
+  }
+
+  @Test
+  void aStaleJobKeepsItsRowsAndSoDoesATableThatNeedsIt() throws Exception {
     String night =
         "CREATE TABLE r AS TABLE source;\nINSERT INTO t TABLE source;\nINSERT INTO r TABLE t";
     run("monday", night).succeeded();
@@ -715,7 +800,7 @@ final class NightReceiptsTest {
 
     assertStale(run("monday", night), "somebody else has edited t");
     assertThat(keysOf("t")).containsExactly("7");
-    assertThat(keysOf("r")).hasSize(2);
+    assertThat(keysOf("r")).containsExactly("1", "1");
   }
 
   @Test

@@ -21,6 +21,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the record of a night shows, and what a mend keeps of the tables that it puts back. */
 @ExtendWith(MembersAgree.class)
@@ -161,6 +163,24 @@ final class NightRecordTest {
     assertThat(CommandTestbed.runNight(ann, night, _ -> {}))
         .containsExactly(JobGraphRunner.JobEndState.DONE);
     assertThat(cluster.column("TABLE log")).containsExactly("2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aRefreshFollowsTheCorrectedQueryOfItsView(int days) throws Exception {
+    String night =
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS m AS SELECT k + %d AS k FROM source;"
+            + "REFRESH MATERIALIZED VIEW m; REFRESH MATERIALIZED VIEW m";
+    for (int added : List.of(10, 20)) {
+      for (int day = 1; day <= days; day++) {
+        run(day, night.formatted(added)).succeeded();
+      }
+    }
+
+    assertThat(cluster.column("TABLE m")).containsExactly("21");
+    correctSource();
+    cluster.execute("REFRESH MATERIALIZED VIEW m");
+    assertThat(cluster.column("TABLE m")).containsExactly("22");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.stowage.acceptance.commands;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.cli.night.JobGraphRunner;
@@ -12,6 +13,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -189,6 +191,27 @@ final class NightRerunTest {
     assertThat(first)
         .containsExactly(JobGraphRunner.JobEndState.DONE, JobGraphRunner.JobEndState.FAILED);
     assertThat(cluster.column("TABLE log")).containsExactly("1", "10");
+  }
+
+  @Test
+  void norDoesAMendThatIsOvertakenBeforeItsFirstJob() throws Exception {
+    String night = "CREATE TABLE r AS TABLE prices; INSERT INTO r VALUES (1)";
+    CommandTestbed.runNight(cluster.url(), night, _ -> {});
+    doublePrices();
+
+    Consumer<String> overtake =
+        line -> {
+          if (line.startsWith("Running")) {
+            assertThatCode(() -> CommandTestbed.runNight(cluster.url(), night, _ -> {}))
+                .doesNotThrowAnyException();
+          }
+        };
+
+    assertThatThrownBy(() -> CommandTestbed.runNight(cluster.url(), night, overtake))
+        .hasMessageContaining("another run of this night has begun");
+    assertThat(cluster.column("TABLE r")).containsExactly("1", "20");
+    assertThat(CommandTestbed.runNight(cluster.url(), night, _ -> {}))
+        .containsOnly(JobGraphRunner.JobEndState.DONE_EARLIER);
   }
 
   @Test

@@ -125,17 +125,42 @@ final class NightWatchesTest {
       textBlock =
           """
       CREATE TABLE r AS TABLE source; ALTER TABLE source RENAME TO done | done
+      BEGIN; CREATE TABLE r AS TABLE source; ALTER TABLE source RENAME TO done; COMMIT | done
       ALTER TABLE source RENAME TO busy; CREATE TABLE r AS TABLE busy; ALTER TABLE busy RENAME TO source | source
       """)
-  void anEditOfWhatTheNightHasRenamedComesAfterTheNight(String night, String name)
-      throws Exception {
+  void aSourceIsFollowedToTheNameThatTheNightGivesIt(String night, String name) throws Exception {
     run(night).succeeded();
     assertThat(run(night).succeeded()).doesNotContain("rerun");
     cluster.execute("UPDATE %s SET k = 2".formatted(name));
 
-    run(night).succeeded();
+    assertStale(run(night), "has edited " + name);
+    run(night, "--ignore-changes").succeeded();
     assertThat(keysOf(name)).containsExactly("2");
     assertThat(keysOf("r")).containsExactly("1");
+  }
+
+  @Test
+  void aMendFindsItUnderBothNames() throws Exception {
+    cluster.execute("CREATE TABLE rates AS SELECT 1 AS k");
+    String night =
+        """
+        CREATE TABLE r AS SELECT s.k * t.k AS k FROM source s, rates t; ALTER TABLE source RENAME TO done;
+        INSERT INTO r SELECT 10 * s.k * t.k FROM done s, rates t;""";
+    run(night).succeeded();
+    cluster.execute("UPDATE rates SET k = 2");
+
+    run(night + "INSERT INTO done SELECT max(k) FROM r; DELETE FROM r WHERE k = 0").succeeded();
+    assertThat(keysOf("r")).containsExactly("2", "20");
+    assertThat(keysOf("done")).containsExactly("1", "20");
+  }
+
+  @Test
+  void butItsArchiveMayBeDropped() throws Exception {
+    String night = "CREATE TABLE r AS TABLE source; ALTER TABLE source RENAME TO done";
+    run(night).succeeded();
+    cluster.execute("DROP TABLE done");
+
+    assertThat(run(night).succeeded()).doesNotContain("rerun");
   }
 
   @ParameterizedTest

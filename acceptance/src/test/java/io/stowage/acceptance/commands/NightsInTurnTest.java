@@ -129,6 +129,7 @@ final class NightsInTurnTest {
     night(2, text).succeeded();
     deliver(1, 1000);
     night(1, text).succeeded();
+    assertThat(cluster.column("TABLE latest")).containsExactly("30");
     night(2, text).succeeded();
     assertThat(cluster.column("TABLE latest")).containsExactly("1020");
   }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.nightrecord;
 
+import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.model.schema.ObjectIds;
@@ -42,9 +43,10 @@ public record NameWrite(
   /** The states on both sides of a write. */
   public record StateChange(String before, String after) {}
 
-  /** The first part of a state, which is the id of its object. */
+  /** The first part of a state, which is the id of its object if it tells that. */
   public static long idIn(String state) {
-    return state.isEmpty() ? ObjectIds.NONE : Long.parseLong(state.replaceFirst("\\D.*", ""));
+    int digits = CharMatcher.inRange('0', '9').negate().indexIn(state + ".");
+    return digits == 0 ? ObjectIds.NONE : Long.parseLong(state, 0, digits, 10);
   }
 
   public static boolean isOutside(String name) {

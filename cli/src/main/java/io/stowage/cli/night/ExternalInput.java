@@ -37,15 +37,16 @@ record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<
     List<ExternalInput> inputs = new ArrayList<>();
     List<String> settings = new ArrayList<>(Lists.transform(job.settings(), SqlStatement::text));
     for (SqlStatement statement : job.statements()) {
-      List<SqlToken> tokens = TokenCursor.of(statement.text()).takeUntil(_ -> false);
+      List<SqlToken> tokens = tokensOf(statement.text());
       List<String> before = List.copyOf(settings);
       inputs.addAll(
           callsIn(
               statement instanceof SqlStatement.CopyFromFiles copy
-                  ? copy.reader().toString()
-                  : statement.text(),
+                  ? tokensOf(copy.reader().toString())
+                  : tokens,
               before));
-      for (IcebergTableReference table : ScriptObjectUse.icebergReadsOf(statement)) {
+      for (IcebergTableReference table :
+          ScriptObjectUse.icebergReadsOf(statement, new TokenCursor(tokens))) {
         var call =
             new ExternalTableName(
                 ExternalTableName.READ_ICEBERG, List.of(table.location(), table.path()), Map.of());
@@ -60,12 +61,16 @@ record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<
                 : statement.text());
       }
     }
-    viewTexts.forEach(text -> inputs.addAll(callsIn(text, List.copyOf(settings))));
+    viewTexts.forEach(text -> inputs.addAll(callsIn(tokensOf(text), List.copyOf(settings))));
     return inputs;
   }
 
-  private static List<ExternalInput> callsIn(String text, List<String> before) {
-    List<SqlToken> tokens = TokenCursor.of(text).takeUntil(_ -> false);
+  private static List<SqlToken> tokensOf(String text) {
+    return TokenCursor.of(text).takeUntil(_ -> false);
+  }
+
+  private static List<ExternalInput> callsIn(List<SqlToken> tokens, List<String> before) {
+    String text = tokens.getFirst().source();
     List<ExternalInput> inputs = new ArrayList<>();
     for (int at = 0; at + 1 < tokens.size(); at++) {
       String function = tokens.get(at).value();

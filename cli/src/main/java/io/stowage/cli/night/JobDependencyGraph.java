@@ -98,7 +98,10 @@ public final class JobDependencyGraph {
     this.existed = existed;
     this.jobs = jobs;
     this.objects = new ScriptObjectUse(jobs, cluster, icebergTables);
-    this.files = new ExternalFileOrder(jobs, job -> objects.viewTextsOf(objects.readBy(job)));
+    this.files =
+        new ExternalFileOrder(
+            jobs,
+            job -> objects.viewTextsOf(jobs.get(job), objects.readBy(job), objects.changedBy(job)));
     for (int job = 0; job < jobs.size(); job++) {
       read.add(objects.readBy(job));
       changed.add(objects.changedBy(job));

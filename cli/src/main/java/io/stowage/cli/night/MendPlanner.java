@@ -96,6 +96,11 @@ final class MendPlanner {
         return false;
       }
     }
+    var renamed = new RenamedTables(steps, timelines, decisions);
+    renamed.requireCorrectionsUndone();
+    if (request.followsChanges()) {
+      renamed.requireInputsUnchanged();
+    }
     if (!decisions.obstacles.stream().filter(this::insist).toList().isEmpty()) {
       return false;
     }
@@ -260,9 +265,7 @@ final class MendPlanner {
       isSame =
           then.contains("#")
               && series.timelineOf(read).state().endsWith(then.substring(then.indexOf('#')))
-              && NameWrite.idIn(then)
-                  == NameWrite.idIn(
-                      series.timelineOf(read).state().replace(JobReceipt.UNKNOWN, ""));
+              && NameWrite.idIn(then) == NameWrite.idIn(series.timelineOf(read).state());
     }
     if (!isSame && hasNewerOwnWrite(timeline, point, step)) {
       return Optional.of("an earlier job has changed " + name);

@@ -339,8 +339,11 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
 
   /**
    * Gives each step of a branch the calls that come before it, and returns those that come last.
+   *
+   * @param mayBeTaken whether an earlier step may have had the table put back under a former name
    */
-  List<NightCall> callsFor(Set<NightMember> branch, BiConsumer<NightMember, NightCall> before) {
+  List<NightCall> callsFor(
+      Set<NightMember> branch, boolean mayBeTaken, BiConsumer<NightMember, NightCall> before) {
     List<NightMember> running = runningUsers().stream().filter(branch::contains).toList();
     boolean rewrites = connectedSteps().stream().anyMatch(branch::contains);
     List<NightCall> due = new ArrayList<>();
@@ -358,8 +361,9 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         if (!isChanged) {
           Set<Long> units = unitsForReader(point, reader).orElseThrow();
           if (isRewound
-              || (!timeline.stateAt(point).equals(timeline.present)
-                  && (reader.usesRowsOf(name()) || !units.isEmpty()))) {
+              || (timeline.stateAt(point).equals(timeline.present)
+                  ? mayBeTaken
+                  : reader.usesRowsOf(name()) || !units.isEmpty())) {
             due.add(new NightCall.Rewind(name(), position, units, isOpen ? timeline.revision : ""));
             isRewound = true;
           }
@@ -374,7 +378,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
       if (!isChanged
           && (step.isPresent()
               || (rewrites && timeline.isActive(slot) && position != NameWrite.END))) {
-        if (isRewound || position != NameWrite.END) {
+        if (isRewound || mayBeTaken || position != NameWrite.END) {
           due.add(
               new NightCall.Rewind(
                   name(), position, unitsForWriter(point).orElseThrow(), timeline.revision));

@@ -126,6 +126,15 @@ final class NightMember {
         && changesOf(name).stream().allMatch(StatementEffect::refreshes);
   }
 
+  /** Whether it creates or refreshes a materialized view of this name. */
+  boolean materializes(String name) {
+    return changesOf(name).stream()
+        .anyMatch(
+            it ->
+                it instanceof SqlStatement.CreateTableAs create
+                    && create.materializing().isPresent());
+  }
+
   boolean usesRowsOf(String name) {
     return readsSystemTables()
         || plan.queried().contains(name)

@@ -21,7 +21,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -122,10 +121,7 @@ final class NightSeries {
     }
     int rank = rankOf(night).orElseThrow();
     List<NightStep> steps = stepsOf(night);
-    Map<String, Long> lastRuns =
-        steps.stream()
-            .collect(
-                Collectors.toMap(it -> it.plan().file(), it -> it.plan().lastRun(), Math::max));
+    Map<String, Long> lastRuns = StepMatcher.lastRunsOf(steps);
     Map<Long, NightMember> members = new HashMap<>();
     for (NightStep step : steps) {
       var id = new StepId(night, step.id());

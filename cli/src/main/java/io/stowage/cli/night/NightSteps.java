@@ -29,7 +29,6 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -131,10 +130,7 @@ final class NightSteps {
 
   /** Each follows the steps that ran before it and share a name with it. */
   private void placeLeftOutSteps() {
-    Map<String, Long> lastRuns =
-        absent.values().stream()
-            .collect(
-                Collectors.toMap(it -> it.plan().file(), it -> it.plan().lastRun(), Math::max));
+    Map<String, Long> lastRuns = StepMatcher.lastRunsOf(absent.values());
     List<NightStep> leftOut =
         absent.values().stream()
             .filter(
@@ -221,6 +217,17 @@ final class NightSteps {
     return absentStep(id).filter(step -> presentFiles.contains(step.plan().file())).isPresent();
   }
 
+  /** The objects that such steps have written. */
+  List<String> namesOfWithdrawnSteps() {
+    return absent.values().stream()
+        .filter(step -> presentFiles.contains(step.plan().file()))
+        .flatMap(step -> step.result().stream())
+        .flatMap(result -> result.writes().stream())
+        .filter(NightSteps::isObject)
+        .distinct()
+        .toList();
+  }
+
   /** Whether a step that is not done has come into the files since a withdrawn one left them. */
   boolean mayCorrect(NightMember member, StepId old) {
     return isWithdrawn(old)
@@ -255,6 +262,7 @@ final class NightSteps {
 
   /** The files and tables outside the cluster that a step reads, also through views. */
   List<ExternalInput> externalInputsOf(NightMember step) {
-    return ExternalInput.allOf(step.job(), objects.viewTextsOf(step.plan.queried()));
+    return ExternalInput.allOf(
+        step.job(), objects.viewTextsOf(step.job(), step.plan.queried(), step.mayWrite()));
   }
 }

@@ -64,20 +64,14 @@ public record ScriptJob(
 
   /** The same job, for a run in which the targets of some of its statements exist already. */
   ScriptJob replacing(Predicate<SqlStatement> which) {
-    return new ScriptJob(
-        file,
-        realPath,
-        line,
-        words,
+    return with(
         statements.stream()
             .map(
                 it ->
                     which.test(it)
                         ? StatementParser.parseOne(StatementEffect.overExisting(it))
                         : it)
-            .toList(),
-        settings,
-        key);
+            .toList());
   }
 
   /**
@@ -92,15 +86,13 @@ public record ScriptJob(
     String text = String.join(";\n", texts);
     return texts.equals(Lists.transform(statements, SqlStatement::text))
         ? this
-        : new ScriptJob(
-            file,
-            realPath,
-            line,
-            words,
+        : with(
             StatementParser.parse(
-                statements.size() == 1 && drops ? "BEGIN; " + text + "; COMMIT" : text),
-            settings,
-            key);
+                statements.size() == 1 && drops ? "BEGIN; " + text + "; COMMIT" : text));
+  }
+
+  private ScriptJob with(List<SqlStatement> others) {
+    return new ScriptJob(file, realPath, line, words, others, settings, key);
   }
 
   /** The text of a file that has only this job. */

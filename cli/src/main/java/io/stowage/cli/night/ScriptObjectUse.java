@@ -10,6 +10,7 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.WriteExtent;
 import io.stowage.sql.lexer.IcebergTableReference;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementExtents;
@@ -146,9 +147,16 @@ final class ScriptObjectUse {
     return read;
   }
 
-  /** The texts of the views among some objects, as far as they may name files. */
-  List<String> viewTextsOf(Collection<String> objects) {
-    return objects.stream().flatMap(name -> viewTexts.get(name).stream()).toList();
+  /**
+   * The texts of the views that a job reads or refreshes, as far as they may name files. Any other
+   * reader of a materialized view gets its stored rows.
+   */
+  List<String> viewTextsOf(ScriptJob job, Collection<String> read, Collection<String> changed) {
+    boolean refreshes = job.statements().stream().anyMatch(StatementEffect::refreshes);
+    return Stream.concat(
+            read.stream().filter(expanded::contains), changed.stream().filter(_ -> refreshes))
+        .flatMap(name -> viewTexts.get(name).stream())
+        .toList();
   }
 
   Set<String> changedBy(int job) {
@@ -203,7 +211,9 @@ final class ScriptObjectUse {
     }
 
     List<IcebergTableReference> iceberg =
-        icebergTables.isEmpty() ? List.of() : icebergReadsOf(statement);
+        icebergTables.isEmpty()
+            ? List.of()
+            : icebergReadsOf(statement, TokenCursor.of(statement.text()));
     return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
   }
 
@@ -238,6 +248,7 @@ final class ScriptObjectUse {
       } else if (statement instanceof SqlStatement.CreateTableAs create
           && create.materializing().isPresent()
           && !create.isRefresh()) {
+        viewTexts.put(create.table(), create.text());
         readings.stream().flatMap(this::reads).forEach(input -> link(create.table(), input));
       } else if (statement
           instanceof SqlStatement.ChangeSchema(_, SchemaCommand.UndropTable undrop)) {
@@ -295,9 +306,8 @@ final class ScriptObjectUse {
     return new Readings(readings.isEmpty() ? List.of(statement) : readings);
   }
 
-  static List<IcebergTableReference> icebergReadsOf(SqlStatement statement) {
-    List<IcebergTableReference> tables =
-        new ArrayList<>(IcebergTableReference.allIn(statement.text()));
+  static List<IcebergTableReference> icebergReadsOf(SqlStatement statement, TokenCursor tokens) {
+    List<IcebergTableReference> tables = new ArrayList<>(IcebergTableReference.allIn(tokens));
     // Only a second mention reads the target.
     IcebergIdentities.targetOf(statement).ifPresent(tables::remove);
     return tables;

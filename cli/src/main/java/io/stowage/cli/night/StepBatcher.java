@@ -2,12 +2,14 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ImmutableList;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
 import com.google.common.graph.ElementOrder;
 import com.google.common.graph.GraphBuilder;
 import com.google.common.graph.MutableGraph;
 import com.google.common.graph.Traverser;
+import io.stowage.catalog.nightrecord.NameWrite;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -49,7 +51,9 @@ record StepBatcher(
               others.apply(JobDependencyGraph.JobWithDependencies::awaited),
               others.apply(JobDependencyGraph.JobWithDependencies::prerequisites)));
     }
+    Set<Long> renamed = RenamedTables.formerIdsIn(Lists.transform(replays, NameReplay::timeline));
     for (NameReplay replay : replays) {
+      boolean isRenamed = renamed.contains(NameWrite.idIn(replay.timeline().present));
       replay.timeline().users.stream()
           .filter(decisions::runs)
           .map(positions::get)
@@ -59,7 +63,11 @@ record StepBatcher(
               batch ->
                   batch
                       .last()
-                      .addAll(replay.callsFor(Set.copyOf(batch.members()), batch.before()::put)));
+                      .addAll(
+                          replay.callsFor(
+                              Set.copyOf(batch.members()),
+                              isRenamed && batch.members().size() > 1,
+                              batch.before()::put)));
     }
     return batches;
   }

@@ -9,6 +9,7 @@ import com.google.common.primitives.Booleans;
 import io.stowage.catalog.nightrecord.NightStep;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,10 +32,7 @@ final class StepMatcher {
   StepMatcher(List<NightStep> recorded, SetMultimap<String, String> digests) {
     SetMultimap<String, String> leftOut = LinkedHashMultimap.create();
     Set<String> known = new HashSet<>();
-    Map<String, Long> lastRuns =
-        recorded.stream()
-            .collect(
-                Collectors.toMap(it -> it.plan().file(), it -> it.plan().lastRun(), Math::max));
+    Map<String, Long> lastRuns = lastRunsOf(recorded);
     long lastCorrection =
         recorded.stream()
             .filter(it -> it.result().isPresent())
@@ -71,6 +69,12 @@ final class StepMatcher {
                 leftOut.removeAll(old);
               });
     }
+  }
+
+  /** For each file, the last run that had it. */
+  static Map<String, Long> lastRunsOf(Collection<NightStep> steps) {
+    return steps.stream()
+        .collect(Collectors.toMap(it -> it.plan().file(), it -> it.plan().lastRun(), Math::max));
   }
 
   /** It takes two signs, since two files of one night may well share a statement or a name. */

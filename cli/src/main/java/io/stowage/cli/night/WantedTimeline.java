@@ -313,15 +313,23 @@ final class WantedTimeline {
     NameWrite write = slot.write.orElseThrow();
     List<Slot> before = slots.subList(0, point);
     return before.stream().flatMap(it -> it.write.stream()).allMatch(it -> it.at() < write.at())
-        && (write.redefines()
+        && ((write.redefines() && !mayBeRefresh(write))
             || before.reversed().stream()
                 .takeWhile(
                     it ->
                         isActive(it)
                             || it.write
                                 .filter(other -> other.extent() == WriteExtent.OBJECT)
+                                .filter(other -> !mayBeRefresh(other))
                                 .isEmpty())
+                .filter(it -> it.step.filter(step -> step.refreshes(name)).isEmpty())
                 .noneMatch(it -> isActive(it) && redefines(it)));
+  }
+
+  /** The record shows a REFRESH as a new table, although it keeps the query that it finds. */
+  private boolean mayBeRefresh(NameWrite write) {
+    return NameWrite.idIn(write.before()) == NameWrite.idIn(write.after())
+        && users.stream().anyMatch(user -> user.materializes(name));
   }
 
   /** The nearest slot by which the run changes what the name means at a point. */

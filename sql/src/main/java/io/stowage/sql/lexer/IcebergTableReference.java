@@ -30,8 +30,12 @@ public record IcebergTableReference(String location, String path) {
    * so a column's name of three parts is among them too.
    */
   public static List<IcebergTableReference> allIn(String statement) {
+    return allIn(TokenCursor.of(statement));
+  }
+
+  public static List<IcebergTableReference> allIn(TokenCursor tokens) {
     List<IcebergTableReference> tables = new ArrayList<>();
-    for (TokenCursor tokens = TokenCursor.of(statement); !tokens.atEnd(); ) {
+    while (!tokens.atEnd()) {
       if (tokens.accept(ExternalTableName.READ_ICEBERG, "(")) {
         tables.add(new IcebergTableReference(tokens.peek().value(), tokens.peek(2).value()));
       } else {

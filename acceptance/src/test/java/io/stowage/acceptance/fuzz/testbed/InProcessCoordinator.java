@@ -25,7 +25,7 @@ import io.stowage.protocol.security.TlsKeyring;
 import io.stowage.worker.local.InProcessEngine;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,8 +33,9 @@ import java.util.UUID;
 
 /** The real catalog and coordinator without sockets, and one superuser's session on them. */
 public final class InProcessCoordinator implements AutoCloseable {
+  private volatile Duration skipped = Duration.ZERO;
   private final InMemoryCatalog catalog =
-      new InMemoryCatalog(InstantSource.system(), CommandRecorder.ifAskedFor());
+      new InMemoryCatalog(() -> Instant.now().plus(skipped), CommandRecorder.ifAskedFor());
   private final JobService jobs;
   private final ClientSession session;
 
@@ -60,6 +61,11 @@ public final class InProcessCoordinator implements AutoCloseable {
     jobs = new JobService(catalog, view, Map.of(JobSettings.NATIVE, engine), options);
     session = new ClientSession(UserIdentity.ADMIN, jobs);
     session.set("statement_timeout", "120s");
+  }
+
+  /** Puts the catalog's clock forward. */
+  public void skip(Duration time) {
+    skipped = skipped.plus(time);
   }
 
   /** Serves PostgreSQL's protocol on a free port, to the user admin with this password. */

@@ -56,6 +56,11 @@ public final class InProcessCluster implements AutoCloseable {
     return coordinator.listen(password);
   }
 
+  /** Puts the catalog's clock forward. */
+  public void skip(Duration time) {
+    coordinator.skip(time);
+  }
+
   public void set(String setting, String value) {
     coordinator.set(setting, value);
   }

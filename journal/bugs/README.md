@@ -6,6 +6,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 ## Found at 04b6a0b5 or since
 - [`night-refresh-keeps-former-query`](night-refresh-keeps-former-query.md). A corrected materialized view kept its former query.
 - [`night-refresh-misses-corrected-file`](night-refresh-misses-corrected-file.md). A REFRESH did not notice a corrected file.
+- [`night-mend-loses-renamed-table`](night-mend-loses-renamed-table.md). A mend lost a table that it had renamed.
 - [`night-mend-loses-new-name-of-table`](night-mend-loses-new-name-of-table.md). A mend did not find a table under its new name.
 - [`access-archived-audit-and-views-of-files`](access-archived-audit-and-views-of-files.md). A view of files quoted hidden rows, and the archived audit gave part of its rows and stopped the advice.
 - [`plan-uncounted-join-shuffles-more-than-naive`](plan-uncounted-join-shuffles-more-than-naive.md). A wrong estimate of a billion pairs lifted the byte bound.

@@ -32,7 +32,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 final class MendedNightsFuzzTest {
   private static final int RUNS = 5;
   private static final int[] ONCE_FAILED = {
-    76, 198, 201, 250, 507, 541, 967, 1091, 1228, 1602, 1785, 2342, 3721, 10005, 10157, 12035
+    76, 198, 201, 250, 507, 541, 967, 1091, 1228, 1602, 1785, 2342, 3721, 10005, 10157, 12035, 15027
   };
 
   /** From this seed on, writes are also added to the files, and loads moved to other days. */

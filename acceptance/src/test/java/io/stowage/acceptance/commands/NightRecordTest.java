@@ -169,11 +169,11 @@ final class NightRecordTest {
   @ValueSource(ints = {1, 2})
   void aRefreshFollowsTheCorrectedQueryOfItsView(int days) throws Exception {
     String night =
-        "CREATE MATERIALIZED VIEW IF NOT EXISTS m AS SELECT k + %d AS k FROM source;"
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS m AS SELECT k + ${N} AS k FROM source;"
             + "REFRESH MATERIALIZED VIEW m; REFRESH MATERIALIZED VIEW m";
     for (int added : List.of(10, 20)) {
       for (int day = 1; day <= days; day++) {
-        run(day, night.formatted(added)).succeeded();
+        run(day, night, "--param=N=" + added).succeeded();
       }
     }
 

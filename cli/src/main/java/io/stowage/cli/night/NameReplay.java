@@ -300,12 +300,19 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
     if (canRewind(start, needed)) {
       return Optional.of(needed);
     }
-    // A step that drops or replaces the table needs only the name.
+    // A step that drops or replaces the table needs only the name, unless a RENAME would then carry
+    // off the object that has it now.
+    boolean movesAway =
+        NameWrite.idIn(timeline.stateAt(start)) != NameWrite.idIn(timeline.present)
+            && rest.stream()
+                .flatMap(slot -> slot.write().stream())
+                .anyMatch(it -> it.extent() == WriteExtent.DEFINITION && it.after().isEmpty());
     return Optional.of(Set.<Long>of())
         .filter(
             _ ->
                 old.filter(it -> it.extent() == WriteExtent.OBJECT).isPresent()
-                    && existsAsNow(start));
+                    && existsAsNow(start)
+                    && !movesAway);
   }
 
   private boolean existsAsNow(int point) {

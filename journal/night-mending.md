@@ -38,9 +38,42 @@ Twelve ordinary nights were each mended alone, after the next night, and after a
 
 The two planners never ran side by side. The old one's tests were kept instead, and those that expected `stale` now expect the mended tables. No fuzzer of nights kills a coordinator's process.
 
+### On new seeds
+1,054 more nights ran on the builds of that day, with four or five rounds each. A round that fails by design has a late input.
+
+| Fuzzer | Nights | With a stale round | Rounds done | Failed by design | Stale |
+|---|---|---|---|---|---|
+| `DatedNightsFuzzTest` | 515 | 93 | 1,733 | 127 | 200 |
+| `MendedNightsFuzzTest` | 539 | 17 | 2,298 | 339 | 38 |
+
+So 5% of the rounds are stale, and 10% of the nights have one. Of the 357 commands that reported a stale job, 204 named another's edit, 89 an input that was gone, 61 an expired version, one a write outside, and two both of the first.
+
+**Four nights broke the invariant or could not be mended,** all in the second fuzzer: a REFRESH kept [its former query](bugs/night-refresh-keeps-former-query.md) or [missed a corrected file](bugs/night-refresh-misses-corrected-file.md),
+and a renamed table was [not found](bugs/night-mend-loses-new-name-of-table.md) or [lost](bugs/night-mend-loses-renamed-table.md). [A second reading of the tests](changed-fault-tests.md#the-tests-of-nights) found two more wrong results, both with a RENAME.
+All are fixed, but at one in 135 nights of that fuzzer the next is not far. Timelines by the ids of objects, in place of names, would remove the cause of four of the six.
+
+## A night of 9,000 jobs
+`scripts/large-night` times it on a full job history. The figures here are from an untrained build at a load of 80 to 300 on 32 cores, so only the samples of the processor say much.
+
+| The command's processor time, to find nothing to do | Before | After | Change |
+|---|---|---|---|
+| Cutting statements into tokens | 3.9 s | 1.3 s | Three times for each statement, where it was about ten |
+| Collecting the heap with one thread | 2.2 s | 0.1 s | The parallel collector, which spends 2.1 s on other threads |
+| Parsing queries | 3.2 s | 2.9 s | In parallel within a file too |
+| The main thread | 8.2 s | 7.4 s | |
+| All threads | 21 s | 20 s | Within the noise |
+| Time taken, once each | 29 s | 22 s | |
+
+**Wrong guess: the catalog is slow.** It spent 0.8 s on the timelines, and the coordinator 0.6 s in its session. Nothing grows with the job history, and no single cost is left.
+
+For 2,000 jobs of two rows, the catalog's state machine took 4.6 ms for each job of a night, and 2.9 ms for one sent directly without a key. The coordinator took 17.4 against 15.5 ms.
+That night ran at 0.45 of the direct rate, and at 0.6 without the 17 s before its first job. It was one pair, under a changing load.
+
 ## Open problems
-- A night of 9,000 jobs should start, and find nothing to do, within 5 s. That has not been shown. With a load of 130 on 32 cores and an untrained build, its first job ended after 16 s, and a repeat took 33 to 43 s, of which the command's CPU had 11 s.
-  A third of that was parsing. Files are now parsed in parallel, which has not been timed.
+- **None of the three goals for that night has been shown:** a start and a repeat within 5 s each, and 0.9 of the direct rate. With jobs of a few milliseconds, the start alone may cost that tenth.
+  Next to try: keep each statement's names in the record under its digest, so that an unchanged one is not parsed, and send a job's settings, key and text in one round trip, where they take three.
+- **The code is longer than it was.** `cli.night` fell from 7,809 lines to 6,423, but the catalog has 3,023 more in its two packages, and about 800 elsewhere. A search for dead and doubled code found 20 lines.
+- Nothing is put back across another's RENAME, so such a correction is stale.
 - What a removed statement wrote stays, unless a new one writes the same table. That falls short of the invariant on purpose: a wrong `--param` or search path must not empty another table.
 - The steps of a batch run one after another, on one connection.
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.

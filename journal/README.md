@@ -100,6 +100,7 @@ The entries also use these terms:
 
 ### Network
 - [Receivers follow an output that moves](moved-outputs.md). A slow, silent or dead sender makes no receiver fetch everything again.
+- [Repeats on slow links](repeats-on-slow-links.md). Hedges and recalls are paid from an allowance of bytes.
 - [Exchanges](exchange.md). A task's output stays on its worker until the next stage pulls it.
 - [Exchanges of packed rows](bucketed-exchange.md). A row is packed once into a bucket, coded as hard as its link needs, and written at most once.
 - [Fingerprints first](fingerprints-first.md). A search for duplicates fetches hashes of the keys, and then only the rows whose hashes repeat.
@@ -159,6 +160,7 @@ The entries also use these terms:
 - [Deadlines and progress](progress-deadlines.md). A call's deadline starts again while its bytes move.
 - [Faults on real members](catalog-faults.md). Members run as processes under pauses, kills and damaged files, because the models have no Ratis in them.
 - [What the catalog costs](catalog-costs.md), for a job, a commit and an idle minute.
+- [That members agree](members-agree.md). Tests record the catalog's commands, and another JVM replays them, with restarts.
 - [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
 - [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
 - [Cluster versions](versions.md). A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.
@@ -200,6 +202,7 @@ The entries also use these terms:
 
 ### Clients
 - [A driver's batch is one job](gathered-writes.md).
+- [Held rows](held-rows.md). A transaction's INSERTs are answered without a job, where their outcome is certain.
 - [Ledgers](ledgers.md). Each file is loaded once.
 - [PostgreSQL as a source](postgres-source.md), and REPEATABLE READ.
 - [An adapter for dbt](dbt-adapter.md).
@@ -257,13 +260,13 @@ The entries also use these terms:
 - The simulation's pauses, false alarms, cordons and orderly stops have changed the schedule of each seed. The planted bugs have not been run since, and no test requires that those four events occur.
 - Still to be measured: a third round against Spark at scale 10; the second, the changing and the daily-loaded night, and TPC-H, at full length and with stored joins;
   the processor time of a night without repeats; and the test command on 2 cores since bb4ff64.
-- To be tidied: `ExpressionAstBuilder`, `NumericVector` and `StatementParser` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
+- To be tidied: `ExpressionAstBuilder` and `NumericVector` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
 - `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
 
 ### Many machines
-- Nothing compares the catalog members' states, so [one that has diverged](where-the-time-goes.md#a-member-that-had-diverged) shows only when it leads.
+- Only [tests](members-agree.md) compare the catalog members' states, so [one that has diverged](where-the-time-goes.md#a-member-that-had-diverged) shows only when it leads.
 - **On 493 machines small jobs [still wait behind large exchanges](where-the-time-goes.md#one-worker-on-each-of-493-machines).** The size of 1,000 is untested: [the only run](earlier-runs-at-scale.md#one-thousand-machines), of a much earlier build, failed
   on a network with many broken links, and its reasons were not recorded.
 - On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it). [A few slow machines](target-mix-on-260-machines.md#the-second-run) are declared dead now and then, and set small jobs' 99th percentile. A large exchange opens a connection for each pair of workers.

@@ -78,6 +78,15 @@ class HeldRowsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void anAliasThatSpoilsOnConflictFailsItsOwnStatement() {
+    create(KEYED);
+    String ambiguous = "INSERT INTO t AS excluded (k, v) VALUES (21, '')" + UPSERT;
+    String alone = client.error(ambiguous);
+    client.run("BEGIN; " + insert(1, 20) + UPSERT);
+    assertThat(client.error(ambiguous)).isEqualTo(alone);
+  }
+
+  @Test
   void everyOtherStatementSeesTheRows() {
     create(KEYED);
     hold();

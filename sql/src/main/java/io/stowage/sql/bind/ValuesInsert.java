@@ -21,8 +21,13 @@ public record ValuesInsert(
     QueryBody.ValuesList values,
     List<SqlToken> updated,
     Form form) {
-  /** Two statements of one form differ only in their rows. */
-  public record Form(String table, List<String> columns, int width, String onConflict) {}
+  /**
+   * Two statements of one form differ only in their rows.
+   *
+   * @param alias the name by which ON CONFLICT refers to the table; empty without that clause
+   */
+  public record Form(
+      String table, List<String> columns, int width, String alias, String onConflict) {}
 
   /** Empty for any other statement. Throws on a syntax error. */
   public static Optional<ValuesInsert> of(SqlStatement statement) {
@@ -60,6 +65,9 @@ public record ValuesInsert(
                         write.writes().orElseThrow(),
                         columns.stream().map(SqlToken::value).toList(),
                         values.rows().getFirst().fields().size(),
+                        write instanceof SqlStatement.ChangeRows change
+                            ? change.syntax().target().value()
+                            : "",
                         clause)));
   }
 

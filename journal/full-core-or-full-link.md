@@ -69,4 +69,18 @@ So the first tasks' files leave at once, third copies included, and nothing can 
 04b6a0b5 probably began with small windows, since it took busy peers for a full link. That was not traced.
 
 **The goal for `capped-links`, 1.15 times 04b6a0b5 with no more bytes, is missed.** It was last timed at 0.83, before this change, whose 6 MB are a small part of the gap. What the change costs on starved machines with free links was not measured.
-Next, let a window that has not been filled for a few seconds shrink back, as TCP's does, and let a chunk that is on its way be withdrawn. A run whose links are capped from the start would tell whether anything but this transition was lost.
+Next, let a chunk that is on its way be withdrawn. A run whose links are capped from the start would tell whether anything but this transition was lost.
+
+### An unused window shrinks back
+A window now halves for each second in which it was never full, down to its initial 4 MB, as TCP's does (RFC 2861). A quick link doubles it in each round trip, so it should be whole again after three; that cost was not measured.
+We ran 60 jobs at scale 2 on eight workers at 12 Mbit/s, after a warm-up on free links, once each way. No answer was wrong.
+
+| | The machine's load, on 32 cores | Copies, MB | Carried, MB | Seconds for the jobs | Tasks repeated |
+|---|---|---|---|---|---|
+| Before | 34 to 48 | 180.5 | 346.9 | 32.6 | 0 |
+| After | 46 to 120 | 158.5 | 328.7 | 35.5 | 7 |
+
+**That does not prove a gain.** Copies fell by 12%, but those of one build differ by a tenth between quiet runs, and the jobs were slower, under more load. `capped-links` has not been timed with it.
+It cannot save more than what leaves before the verdict. In a quiet trace of 16 workers, that was about 190 of 500 MB, and about 300 came from tasks that cannot be repeated.
+
+Not built: a floor below the initial size, since 4 MB is still nearly three seconds of such a link; counting the first late answer's time as pressure; and letting a quick verdict lapse, which would take busy peers for a full link again.

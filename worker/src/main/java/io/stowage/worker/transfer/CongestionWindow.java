@@ -28,12 +28,17 @@ final class CongestionWindow {
    */
   private static final long FAIRNESS_BYTES = 64 << 10;
 
+  private static final long UNUSED_HALF_LIFE_NANOS = Duration.ofSeconds(1).toNanos();
+
   private final long largest;
+  private final long initial;
   private long bytes;
+  private long unusedNanos;
 
   CongestionWindow(long largest) {
     this.largest = largest;
-    this.bytes = Math.max(SMALLEST_BYTES, largest / 8);
+    this.initial = Math.max(SMALLEST_BYTES, largest / 8);
+    this.bytes = initial;
   }
 
   /** What counts of a request's time on a link that may be slow. */
@@ -51,6 +56,19 @@ final class CongestionWindow {
 
   void shrinkTo(long most) {
     bytes = Math.min(bytes, Math.max(most, SMALLEST_BYTES));
+  }
+
+  /**
+   * Halves the window, down to its initial size, for each second in which it was never full, as TCP
+   * does (RFC 2861). The link may have become slow meanwhile, and what has left cannot be called
+   * back. A link that is still quick doubles it again in each round trip.
+   */
+  void age(long nanos, boolean wasFull) {
+    unusedNanos = wasFull ? 0 : unusedNanos + nanos;
+    while (unusedNanos >= UNUSED_HALF_LIFE_NANOS && bytes > initial) {
+      bytes = Math.max(initial, bytes / 2);
+      unusedNanos -= UNUSED_HALF_LIFE_NANOS;
+    }
   }
 
   /** Whether the link, and not the memory for messages, is what limits the window. */

@@ -37,6 +37,7 @@ final class TransferRequestQueue {
   private final LongSupplier nanoClock;
   private long arrivals;
   private long lastStartAt;
+  private long agedAt;
   private long bytesDelivered;
   private long foregroundBacklog;
 
@@ -72,6 +73,7 @@ final class TransferRequestQueue {
 
     LinkSpeedMeter.Delivery succeeded(long delayNanos) {
       boolean wasFull = Math.max(foregroundBacklog, request.bytesLeft()) > window.bytes();
+      window.age(0, wasFull);
       window.observe(request.bytes(), delayNanos, wasFull);
       bytesDelivered += request.bytes();
       if (flight != null) {
@@ -109,6 +111,7 @@ final class TransferRequestQueue {
   TransferRequestQueue(CongestionWindow window, LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
     this.lastStartAt = nanoClock.getAsLong();
+    this.agedAt = lastStartAt;
     this.wire = new WireDelay(lastStartAt);
     this.inFlight = new RequestsInFlight(window.largest());
     this.window = window;
@@ -120,6 +123,12 @@ final class TransferRequestQueue {
 
   CongestionWindow window() {
     return window;
+  }
+
+  /** Call it before each change, since it takes the backlog to have stood since the last call. */
+  void ageWindow(long now) {
+    window.age(now - agedAt, spareBytes() < 0);
+    agedAt = now;
   }
 
   /** What the window holds beyond all that the foreground has still to move. It may be negative. */

@@ -120,8 +120,7 @@ public final class TransferScheduler {
   }
 
   public synchronized NetworkLinkLoad load() {
-    return new NetworkLinkLoad(
-        updatePressure(), downloads.wire().isLong() || uploads.wire().isLong());
+    return new NetworkLinkLoad(catchUp(), downloads.wire().isLong() || uploads.wire().isLong());
   }
 
   synchronized double uploadBytesPerSecond() {
@@ -168,7 +167,7 @@ public final class TransferScheduler {
 
   private synchronized TransferRequestQueue.Entry enqueue(
       TransferRequestQueue queue, Request request) {
-    updatePressure();
+    catchUp();
     return queue.add(request);
   }
 
@@ -268,7 +267,7 @@ public final class TransferScheduler {
   }
 
   private synchronized void update(Runnable change) {
-    updatePressure();
+    catchUp();
     change.run();
   }
 
@@ -283,7 +282,12 @@ public final class TransferScheduler {
     return downloads.spareBytes() < 0 || uploads.spareBytes() < 0;
   }
 
-  private double updatePressure() {
-    return pressure.advance(nanoClock.getAsLong(), isBacklogged() && mayBeSlow() ? 1 : 0);
+  /** Accounts for the time since the last event, and returns the pressure. */
+  private double catchUp() {
+    long now = nanoClock.getAsLong();
+    double share = pressure.advance(now, isBacklogged() && mayBeSlow() ? 1 : 0);
+    downloads.ageWindow(now);
+    uploads.ageWindow(now);
+    return share;
   }
 }

@@ -215,6 +215,51 @@ class TransferSchedulerTest {
     assertThat(scheduler.compressionPays()).isFalse();
   }
 
+  @Test
+  void anUnusedWindowShrinksToItsInitialSizeAndAQuickLinkSoonRestoresIt() {
+    var queue = new TransferRequestQueue(new CongestionWindow(32 * MB), clock::get);
+    deliverQuickly(queue, 30, 100 * MB);
+    assertThat(windowAfter(queue, 900)).isEqualTo(32 * MB);
+    assertThat(windowAfter(queue, 100)).isEqualTo(16 * MB);
+    deliverQuickly(queue, 30, MB);
+    assertThat(windowAfter(queue, 1000)).isEqualTo(8 * MB);
+    assertThat(windowAfter(queue, 60_000)).isEqualTo(4 * MB);
+
+    deliverQuickly(queue, 30, 100 * MB);
+    assertThat(windowAfter(queue, 900)).isEqualTo(32 * MB);
+  }
+
+  @Test
+  void neitherAFullWindowNorASmallOneChangesWithTime() {
+    var queue = new TransferRequestQueue(new CongestionWindow(32 * MB), clock::get);
+    deliverQuickly(queue, 30, 100 * MB);
+    var waiting = queue.add(firstOf(100 * MB));
+    assertThat(windowAfter(queue, 5000)).isEqualTo(32 * MB);
+
+    waiting.leave();
+    queue.window().shrinkTo(MB);
+    assertThat(windowAfter(queue, 60_000)).isEqualTo(MB);
+  }
+
+  private long windowAfter(TransferRequestQueue queue, long millis) {
+    queue.ageWindow(clock.addAndGet(TimeUnit.MILLISECONDS.toNanos(millis)));
+    return queue.window().bytes();
+  }
+
+  private void deliverQuickly(TransferRequestQueue queue, int requests, long bytesLeft) {
+    for (int i = 0; i < requests; i++) {
+      var entry = queue.add(firstOf(bytesLeft));
+      entry.start();
+      var _ = entry.succeeded(0);
+      entry.leave();
+    }
+  }
+
+  private TransferScheduler.Request firstOf(long bytes) {
+    return new TransferScheduler.Request(
+        scheduler.rank(TransferPriority.FOREGROUND, user, bytes), A, MB, bytes);
+  }
+
   private void deliverAfter(long millis) {
     var request =
         new TransferScheduler.Request(

@@ -263,11 +263,12 @@ The entries also use these terms:
 - To be tidied: `ExpressionAstBuilder` and `NumericVector` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
-- `SlowNetworkTest` [twice came near its limit](bugs/test-slow-network-near-its-limit.md), and we could not make it do so again.
+- On a machine that is several times overloaded, slow links are noticed late, and `SlowNetworkTest` [can see repeated work](repeats-on-slow-links.md).
+- [A night of 9,000 jobs](night-mending.md#open-problems) has not been shown to start, or to find nothing to do, within 5 s. Nights go by names, and their fuzzers still find bugs around RENAME and REFRESH.
 
 ### Many machines
 - Only [tests](members-agree.md) compare the catalog members' states, so [one that has diverged](where-the-time-goes.md#a-member-that-had-diverged) shows only when it leads.
-- **On 493 machines small jobs [still wait behind large exchanges](where-the-time-goes.md#one-worker-on-each-of-493-machines).** The size of 1,000 is untested: [the only run](earlier-runs-at-scale.md#one-thousand-machines), of a much earlier build, failed
+- **On 493 machines small jobs [still wait behind large exchanges](where-the-time-goes.md#the-targets-run).** The size of 1,000 is untested: [the only run](earlier-runs-at-scale.md#one-thousand-machines), of a much earlier build, failed
   on a network with many broken links, and its reasons were not recorded.
 - On 260 machines, [workers spend most of their time outside operators](groups-on-260-machines.md#what-limits-it). [A few slow machines](target-mix-on-260-machines.md#the-second-run) are declared dead now and then, and set small jobs' 99th percentile. A large exchange opens a connection for each pair of workers.
 - A lost worker's tasks that read a table can go only to its two other holders.

@@ -224,3 +224,59 @@ A released log does not do that, since the audit begins with the logged change o
 ## The target's run
 **The question.** Over the target's full 15 minutes, with faults, do small jobs meet their goals now that [stalled requests](flow-control.md) hold up no others and [small repeats](repeats-on-slow-links.md) are allowed on full links?
 And at what rate does the backlog grow? Only separate machines have the uneven hosts and the exchanges among hundreds of workers on which both depend.
+
+This is a44cbb0f1, on 493 other machines, with the tables and jobs of the run above. 1,000 machines were not asked for: starting, loading and running so many takes over 600 core-hours, and 545 were left. This run took 429.
+After a load of 357 s on free links and 1,000 jobs to warm up, the links were capped and three nights ran in a row. All 22,075 answers were right, and no job failed. Each figure is from one run.
+
+In the first night, from 470 s on, two workers paused for 8 s, a machine was destroyed, a coordinator and the catalog's leader were killed and restarted, and a rack of 20 was cut off for 40 s.
+The count of workers that were up fell only for the destroyed machine and the rack.
+
+**The goals hold during faults, and for large jobs. Without faults small jobs' slowest 1% takes 13 s, against 10, and all of those ran beside one template's exchange. At 100,000 jobs an hour the backlog did not grow in three minutes.**
+
+| Jobs an hour offered; for how long | 49,300; 900 s, with faults | 75,000; 180 s | 100,000; 180 s |
+|---|---|---|---|
+| Small: typical; slowest 1%, s | 0.74; **13.0**, and with faults 0.98; **17.7** | 1.1; 15.8 | 1.8; 15.3 |
+| Its slowest 1% while no `handovers` of the large set ran | 3.8 | 3.2 | 4.9 |
+| Small jobs over 10 s; those beside such a job | 340; 340 | 100; 100 | 167; 167 |
+| Medium | 2.6; 24, and with faults 4.0; 31 | 3.9; 29 | 6.1; 40 |
+| Large | 12; 72, and with faults 24; 148 | 25; 164 | 38; 143 |
+| Jobs an hour that ended between 60 and 180 s | | 73,900 | 101,300 |
+| The most that were unfinished; at the last arrival | 123 | 123; 80 | 191; 72 |
+| The last job's end after the last arrival, s | 8 | 104 | 105 |
+| Jobs an hour, to the last third copy | 48,685 | 46,797 | 58,785 |
+| GB shuffled; counted as repeated | 3,170; 263 | 962; 122 | 1,282; 96 |
+| GB exchanged on the wire; copied | 598; 359 | 184; 137 | 255; 258 |
+| Machines, % in the worker; the kernel and the tunnel; taken by the host; idle | 33; 18; 7; 43 | 38; 20; 8; 33 | 45; 24; 10; 21 |
+| Links, % full | 25 | 36 | 46 |
+
+Such a job ran for about three quarters of each night, so the overlap alone proves little. But the slow small jobs of the second night arrived in two bursts, each within ten seconds of the start of its exchange, and ended with that exchange.
+
+**The limit.** The last night's bytes would take 83 s of all links, and its tasks and their checks 47 s of all cores, so the limit is about 215,000 jobs an hour, and the rate reached is within 2.1 times of it.
+We did not find the rate at which the backlog grows. With a fifth of the cores idle it is probably about 125,000, and three minutes cannot show a slow growth. The typical small job's limit is 0.06 s, and the large one's 0.6.
+
+| The night of 75,000 | Small | Its slowest 1% | Medium | Large |
+|---|---|---|---|---|
+| Its processor s; MB sent; workers | 0.27; 3.6; 16 | 0.5; 16; 22 | 3.7; 63; 65 | 150; 1,214; 481 |
+| Scan: mean s until half; 90%; all workers had finished | 0.04; 0.17; 0.31 | 0.08; 0.5; 1.4 | 0.07; 0.23; 0.69 | 5.1; 5.7; 7.6 |
+| Scan and write | 0.19; 0.58; 0.9 | | 0.7; 1.5; 3.3 | 4.4; 6.8; 14 |
+| Exchange and write | 0.63; 1.5; 1.8 | 3.8; 12; 15 | 2.1; 3.8; 5.6 | 8.8; 12; 19 |
+| *% of the jobs' time, up to the 90%* | | | | |
+| Computing; reading disks | 3; 0 | 0; 0 | 3; 0 | 3; 0 |
+| Receiving exchanges; syncing and sending copies | 34; 12 | **64**; 2 | 29; 8 | 29; 6 |
+| Waiting for a core behind tasks; behind other threads or the host | 6; 6 | 2; 2 | 8; 5 | 6; 2 |
+| Calls, and having no task | 8 | 2 | 2 | 4 |
+| *% of the jobs' time, otherwise* | | | | |
+| The long tail; planning and the commit | 25; 7 | 27; 1 | 42; 3 | 46; 4 |
+| *Why the last were last, % of the tail* | | | | |
+| Its input; a copy | 35; 18 | **73**; 4 | 38; 18 | 31; 31 |
+| A slower machine: its queue, stalls and calls; more work or a repeat | 43; 3 | 20; 3 | 38; 7 | 26; 12 |
+
+No machine was last in more than 1.6% of the tails' time, where two had had 38%. The first night's record of jobs was lost, since our one query for it was too large, so these shares are of the second. The script now asks in parts.
+
+### What stands in the way
+1. **Small jobs still wait for input beside a large exchange,** for 10 to 19 s. So the receiver's window, which we had [blamed and changed](flow-control.md), was not the only cause. The slowest 1% was 13.3 and 15.8 s before, and is 13.0.
+   Our next guess is the sender. `CodingTurns` ranks a request by what its job has already been sent, so the first requests of a large exchange all rank as small, and its longest wait is 10 s.
+   A sender's full link also gives a small job only one connection's share. Record at the sender how long each request waited for what, and rank by the bytes that a job has there.
+2. **That exchange is also most of the repeated bytes:** 120 of 122 GB, and 88 of 96, without any planned fault. One such stage lost 757 tasks. Its relays and receivers start again, and so the night's end is up to 105 s late.
+3. **Its scans have 493 tasks on 400 to 425 workers,** so their last worker takes two to five times as long as the typical one.
+4. **At 1,000 machines this mix has twice the large jobs' work for each machine.** That is the load of the last night here, which left a fifth of the cores idle. Exchanges among twice as many workers are untested.

@@ -122,3 +122,5 @@ to 32%, on every network.
 - Receivers start to download when the sending stage has ended. Downloading from each sender as it ends would hide the slowest sender.
 - `wire_bytes` is counted before the link's compression, and `retry_bytes` misses a repeat that is abandoned half way.
 - A job keeps a slot for as long as a task runs, so long tasks delay short jobs, until those [get a spare thread](bugs/job-long-tasks-starve-other-users.md).
+
+On [493 machines](where-the-time-goes.md#the-targets-run) small jobs still waited 10 to 19 s beside a large exchange with this change, so it was not the only cause.

@@ -241,7 +241,7 @@ The count of workers that were up fell only for the destroyed machine and the ra
 | Medium | 2.6; 24, and with faults 4.0; 31 | 3.9; 29 | 6.1; 40 |
 | Large | 12; 72, and with faults 24; 148 | 25; 164 | 38; 143 |
 | Jobs an hour that ended between 60 and 180 s | | 73,900 | 101,300 |
-| The most that were unfinished; at the last arrival | 123 | 123; 80 | 191; 72 |
+| The most that were unfinished, looking every 20 s; at the last arrival | | 123; 80 | 191; 72 |
 | The last job's end after the last arrival, s | 8 | 104 | 105 |
 | Jobs an hour, to the last third copy | 48,685 | 46,797 | 58,785 |
 | GB shuffled; counted as repeated | 3,170; 263 | 962; 122 | 1,282; 96 |
@@ -249,7 +249,7 @@ The count of workers that were up fell only for the destroyed machine and the ra
 | Machines, % in the worker; the kernel and the tunnel; taken by the host; idle | 33; 18; 7; 43 | 38; 20; 8; 33 | 45; 24; 10; 21 |
 | Links, % full | 25 | 36 | 46 |
 
-Such a job ran for about three quarters of each night, so the overlap alone proves little. But the slow small jobs of the second night arrived in two bursts, each within ten seconds of the start of its exchange, and ended with that exchange.
+Of all small jobs 72 to 87% ran beside such a job, so the overlap alone proves little. But the slow small jobs of the second night arrived in two bursts, each within ten seconds of the start of its exchange, and ended with that exchange.
 
 **The limit.** The last night's bytes would take 83 s of all links, and its tasks and their checks 47 s of all cores, so the limit is about 215,000 jobs an hour, and the rate reached is within 2.1 times of it.
 We did not find the rate at which the backlog grows. With a fifth of the cores idle it is probably about 125,000, and three minutes cannot show a slow growth. The typical small job's limit is 0.06 s, and the large one's 0.6.
@@ -277,6 +277,6 @@ No machine was last in more than 1.6% of the tails' time, where two had had 38%.
 1. **Small jobs still wait for input beside a large exchange,** for 10 to 19 s. So the receiver's window, which we had [blamed and changed](flow-control.md), was not the only cause. The slowest 1% was 13.3 and 15.8 s before, and is 13.0.
    Our next guess is the sender. `CodingTurns` ranks a request by what its job has already been sent, so the first requests of a large exchange all rank as small, and its longest wait is 10 s.
    A sender's full link also gives a small job only one connection's share. Record at the sender how long each request waited for what, and rank by the bytes that a job has there.
-2. **That exchange is also most of the repeated bytes:** 120 of 122 GB, and 88 of 96, without any planned fault. One such stage lost 757 tasks. Its relays and receivers start again, and so the night's end is up to 105 s late.
+2. **That exchange is also most of the repeated bytes:** 120 of 122 GB, and 88 of 96, without any planned fault. One such stage lost 757 tasks, and we did not trace why. Those jobs make the night's end up to 105 s late.
 3. **Its scans have 493 tasks on 400 to 425 workers,** so their last worker takes two to five times as long as the typical one.
 4. **At 1,000 machines this mix has twice the large jobs' work for each machine.** That is the load of the last night here, which left a fifth of the cores idle. Exchanges among twice as many workers are untested.

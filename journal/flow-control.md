@@ -72,6 +72,8 @@ A request is stalled once it is 500 ms old and a later one has been answered fou
 | **The wait follows the usual time, and 8 KB at least** | **0.2 to 0.8** | **192; 196; 256; 512** |
 
 Letting requests expire by age alone was not built: a link that has just become slow would be given another window each time. Nor was a free request for every job, since a slow link would then carry one for each.
+
+On [493 machines](where-the-time-goes.md#the-targets-run) small jobs still waited 10 to 19 s beside a large exchange with this change, so it was not the only cause.
 A sender's coding turns already go to small exchanges first. Nothing orders the answers on a sender's full link, so a small job that needs that very sender still gets only one connection's share of it.
 
 ### Small exchanges
@@ -122,5 +124,3 @@ to 32%, on every network.
 - Receivers start to download when the sending stage has ended. Downloading from each sender as it ends would hide the slowest sender.
 - `wire_bytes` is counted before the link's compression, and `retry_bytes` misses a repeat that is abandoned half way.
 - A job keeps a slot for as long as a task runs, so long tasks delay short jobs, until those [get a spare thread](bugs/job-long-tasks-starve-other-users.md).
-
-On [493 machines](where-the-time-goes.md#the-targets-run) small jobs still waited 10 to 19 s beside a large exchange with this change, so it was not the only cause.

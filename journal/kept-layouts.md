@@ -36,3 +36,5 @@ A merge join returned its unmatched right rows after each batch of that input. I
 ## A right plan that the checker refused
 In `a.x = b.k AND a.y = b.k` with equal `x` and `y`, a `coalesce` equals the merged values of both keys. The checker took the first, and a re-plan had been routed by the second, so the job failed with an internal error.
 The layout fuzzer found it once in about 13,000 jobs. The checker now takes all of them.
+
+In all about 32,500 jobs have been fuzzed with this release's rules forced, 17,500 of them after that fix, where we had wanted 50,000. None answered wrongly or broke the bound on bytes.

@@ -242,3 +242,29 @@ Exchanges between workers fell from 30.2 to 27.3 MB, and copies from 58.3 to 55.
 By the medians the night does 1.16 times the jobs on 0.82 of the processor time, and TPC-DS 1.40 times on 0.61. `capped-links` did not run, since that machine lacked nftables.
 
 `night-10` did 52,902, 52,337 and 54,091 jobs an hour at ada8991ac, against 38,198, 42,455 and 43,222, on 0.73 of the processor time. With nftables installed, [`capped-links` was 16% slower](full-core-or-full-link.md#spending-less-of-a-busy-core-lost-on-capped-links) than 04b6a0b5.
+
+## With an allowance for repeats, and probes of stalled requests
+Timed alternately on a machine of 32 cores that ran nothing else. Every answer was right.
+
+| `night-1`, seed 4401 | 04b6a0b5 | d44b0ed2e | Goal |
+|---|---|---|---|
+| Jobs an hour | 211,630; 230,341; 210,765 | 285,438; 226,487; 194,985 | |
+| Over DuckDB on Parquet | 0.80; 0.82; 0.79 | 1.11; 0.80; 0.68 | 2 |
+| Processor ms a job | 407; 391; 411 | 307; 308; 342 | half |
+| MB a job | 3.69 | 4.09 | at most 5% more |
+
+| `capped-links` | 04b6a0b5 | 74c471ed8 |
+|---|---|---|
+| Jobs an hour | 8,926; 7,552; 8,014 | 6,639; 6,252; 6,841 |
+| Copies, MB | 306; 399; 355 | 547; 518; 546 |
+
+Taking a link for slow after one very late answer gained nothing that could be told from noise: 7,008, 7,582 and 7,155 jobs an hour, against 7,242, 7,133 and 7,291 just before it. Both builds had a trace of every copy.
+
+| `large-jobs`, shortened to scale 10 | 04b6a0b5 | 74c471ed8 |
+|---|---|---|
+| Jobs an hour | 21,245; 27,132; 30,931 | 24,879; 27,600; 37,300 |
+| The same on workers of 1 GB | 13,388; 20,875; 33,795 | 20,523; 22,938; 31,299 |
+| Processor ms a job | 2,300; 2,410; 2,284 | 2,182; 2,407; 1,936 |
+| MB a job | 29.7; 29.6; 29.6 | 33.1; 33.3; 32.6 |
+
+Other tenants' load fell from each of those runs to the next, which favours the new build, so they show no gain. The goal was 1.35 times at scale 30, which was not run.

@@ -52,6 +52,30 @@ So 5% of the rounds are stale, and 10% of the nights have one. Of the 357 comman
 and a renamed table was [not found](bugs/night-mend-loses-new-name-of-table.md) or [lost](bugs/night-mend-loses-renamed-table.md). [A second reading of the tests](changed-fault-tests.md#the-tests-of-nights) found two more wrong results, both with a RENAME.
 All are fixed, but at one in 135 nights of that fuzzer the next is not far. Timelines by the ids of objects, in place of names, would remove the cause of four of the six.
 
+### After those fixes
+692 more nights make about 2,160 in all. The last 229 had the fixes below, but for a narrower rule for CASCADE, which none of them reached.
+
+| Fuzzer | Nights | With a stale round | Rounds done | Failed by design | Stale |
+|---|---|---|---|---|---|
+| `DatedNightsFuzzTest` | 161 | 28 | 543 | 36 | 61 |
+| `MendedNightsFuzzTest` | 531 | 19 | 2,264 | 351 | 40 |
+
+Of the 137 commands that reported a stale job, 82 named another's edit, 41 an expired version, 6 an input that was gone, 5 both of the first, and 3 an edit and a write outside.
+One night broke the invariant: [a replayed date read a later view](bugs/night-replayed-date-reads-later-view.md).
+
+**About 120 nights written by hand found more than the fuzzers.** Each was mended after a correction of its source and of its statements, alone and in a series of two, and compared with one session.
+They gave wrong rows with [a former view](bugs/night-former-view-hides-its-inputs.md), [a renamed source](bugs/night-renamed-source-unwatched-through-view-or-schema.md), [UNDROP](bugs/night-undrop-brings-uncorrected-rows-back.md) and [CASCADE](bugs/night-cascade-ignores-correction.md).
+The fuzzers should learn those shapes, above all views that are older than the night. Clones, truncates, constraints and swaps were right.
+A first fix ran a CASCADE again after any corrected view, and made a series with a work schema fail.
+
+These end as `failed`, where they should be mended or stale. None of them gave the exit code 0.
+- The new name in a RENAME is corrected (40001).
+- A table is added to a schema that the night then renames, or gets another name in one that it drops (40001).
+- A series makes a table and a view of it, drops both by CASCADE, and has the view corrected (42703).
+- A temporary table is renamed, and then read under its new name by a corrected job (42P01).
+
+Stale without need: any mend of a table before its DROP and UNDROP. Rows that others append to a source which the night alters are kept, but are no input of its earlier readers.
+
 ## A night of 9,000 jobs
 `scripts/large-night` times it on a full job history. The figures here are from an untrained build at a load of 80 to 300 on 32 cores, so only the samples of the processor say much.
 

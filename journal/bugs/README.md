@@ -4,6 +4,11 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](../promise-check.md) records the runs that look for more.
 
 ## Found at 04b6a0b5 or since
+- [`night-replayed-date-reads-later-view`](night-replayed-date-reads-later-view.md). A replayed date read the view of a later date.
+- [`night-former-view-hides-its-inputs`](night-former-view-hides-its-inputs.md). A view that the night drops, renames or replaces hid its inputs.
+- [`night-renamed-source-unwatched-through-view-or-schema`](night-renamed-source-unwatched-through-view-or-schema.md). A renamed source was not watched through a view, or in a renamed schema.
+- [`night-undrop-brings-uncorrected-rows-back`](night-undrop-brings-uncorrected-rows-back.md). An UNDROP brought the uncorrected rows back.
+- [`night-cascade-ignores-correction`](night-cascade-ignores-correction.md). A CASCADE ignored the corrections before it.
 - [`night-refresh-keeps-former-query`](night-refresh-keeps-former-query.md). A corrected materialized view kept its former query.
 - [`night-refresh-misses-corrected-file`](night-refresh-misses-corrected-file.md). A REFRESH did not notice a corrected file.
 - [`night-mend-loses-renamed-table`](night-mend-loses-renamed-table.md). A mend lost a table that it had renamed.

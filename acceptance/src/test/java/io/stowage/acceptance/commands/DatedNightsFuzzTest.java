@@ -37,7 +37,7 @@ final class DatedNightsFuzzTest {
   private static final int USUAL_SEEDS = 10;
   private static final int ROUNDS = 4;
   private static final int MOST_DAYS = 3;
-  private static final int[] ONCE_FAILED = {30, 57, 101, 145, 153, 428};
+  private static final int[] ONCE_FAILED = {30, 57, 101, 145, 153, 428, 16074};
   private static final String NIGHT = "night";
   private static final String REFERENCE = "reference";
   private static final AtomicInteger finishedSeeds = new AtomicInteger();

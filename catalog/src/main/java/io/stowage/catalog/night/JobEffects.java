@@ -276,8 +276,24 @@ record JobEffects(
         write.startsAfresh() || write.extent() == WriteExtent.SUBPARTITION
             ? write.units().edited()
             : Set.of();
+    // If only the name was put back, the step has found the published view, and not the former one.
+    boolean hasFoundOtherView =
+        write.before().contains("v")
+            && rewinding.hidden().isEmpty()
+            && !write.before().equals(timelines.stateOf(name));
+    ByteString definition =
+        hasFoundOtherView
+            ? replaced.stream()
+                .filter(it -> it.before().equals(write.before()))
+                .filter(it -> store().isNightOf(job.submission().principal(), it.step().night()))
+                .map(NameWrite::replacedDefinition)
+                .filter(it -> !it.isEmpty())
+                .findFirst()
+                .orElse(ByteString.EMPTY)
+            : write.replacedDefinition();
     return draft.then(
         write
+            .replacing(definition)
             .between(write.before(), after)
             .with(write.units().withFresh(write.redefines() ? Set.of() : fresh)),
         Optional.of(rewinding.written(overwritten)));

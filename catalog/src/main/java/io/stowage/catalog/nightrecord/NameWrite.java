@@ -89,6 +89,10 @@ public record NameWrite(
         at, author, new StateChange(before, after), extent, units, original, replacedDefinition);
   }
 
+  public NameWrite replacing(ByteString definition) {
+    return new NameWrite(at, author, states, extent, units, original, definition);
+  }
+
   public NameWrite with(TouchedUnits other) {
     return new NameWrite(at, author, states, extent, other, original, replacedDefinition);
   }

@@ -2,12 +2,14 @@ package io.stowage.cli.night;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.stowage.coordinator.external.NightListing;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -20,6 +22,9 @@ import java.util.TreeMap;
  */
 record InputListing(SortedMap<Long, FileVersion> files) {
   private static final int BYTES_PER_FILE = 3 * Long.BYTES + 1;
+
+  /** No file is of this kind. It stands before the texts of views, which end the bytes. */
+  private static final byte VIEWS = 0;
 
   /** Contents can be compared only if they are of one kind. */
   record FileVersion(long version, byte kind, long contents) {}
@@ -48,18 +53,38 @@ record InputListing(SortedMap<Long, FileVersion> files) {
 
   static InputListing parse(ByteString bytes) {
     SortedMap<Long, FileVersion> files = new TreeMap<>();
-    for (ByteBuffer in = bytes.asReadOnlyByteBuffer(); in.remaining() >= BYTES_PER_FILE; ) {
+    for (ByteBuffer in = bytes.substring(0, endOfFiles(bytes)).asReadOnlyByteBuffer();
+        in.hasRemaining(); ) {
       files.put(in.getLong(), new FileVersion(in.getLong(), in.get(), in.getLong()));
     }
     return new InputListing(files);
   }
 
-  ByteString toBytes() {
+  /** The texts of the views through which the step has read files. */
+  static List<String> viewTextsIn(ByteString bytes) {
+    int start = Math.min(endOfFiles(bytes) + BYTES_PER_FILE, bytes.size());
+    return Splitter.on('\0').omitEmptyStrings().splitToList(bytes.substring(start).toStringUtf8());
+  }
+
+  private static int endOfFiles(ByteString bytes) {
+    int end = 0;
+    while (end + BYTES_PER_FILE <= bytes.size() && bytes.byteAt(end + 2 * Long.BYTES) != VIEWS) {
+      end += BYTES_PER_FILE;
+    }
+    return end;
+  }
+
+  ByteString toBytes(List<String> viewTexts) {
     ByteBuffer out = ByteBuffer.allocate(BYTES_PER_FILE * files.size());
     files.forEach(
         (place, file) ->
             out.putLong(place).putLong(file.version).put(file.kind).putLong(file.contents));
-    return ByteString.copyFrom(out.array());
+    ByteString bytes = ByteString.copyFrom(out.array());
+    return viewTexts.isEmpty()
+        ? bytes
+        : bytes
+            .concat(ByteString.copyFrom(new byte[BYTES_PER_FILE]))
+            .concat(ByteString.copyFromUtf8(String.join("\0", viewTexts)));
   }
 
   InputListing without(Set<Long> places) {

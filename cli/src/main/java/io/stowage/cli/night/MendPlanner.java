@@ -2,11 +2,13 @@ package io.stowage.cli.night;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Sets;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.catalog.nightrecord.TouchedUnits;
+import io.stowage.model.schema.ObjectNames;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -88,7 +90,8 @@ final class MendPlanner {
       findChanges();
       timelines.values().forEach(timeline -> replayOf(timeline).require());
       List.copyOf(decisions.running.keySet()).forEach(outside::require);
-      if (borrowed.addAll(
+      if (noteReadersOfFormerViews()
+          || borrowed.addAll(
               decisions.running.keySet().stream()
                   .filter(it -> it.own.isEmpty() || it.readsSystemTables())
                   .toList())
@@ -106,6 +109,19 @@ final class MendPlanner {
     }
     decisions.obstacles.forEach(this::holdBack);
     return decisions.obstacles.isEmpty();
+  }
+
+  /** Says whether there are new ones. The record tells what a step that is done has read. */
+  private boolean noteReadersOfFormerViews() {
+    List<NightMember> readers =
+        decisions.running.keySet().stream()
+            .filter(step -> !step.isDone() && !step.mayReadAnything)
+            .filter(
+                step ->
+                    step.plan.names().stream().anyMatch(it -> timelineOf(it).isFormerView(step)))
+            .toList();
+    readers.forEach(step -> step.mayReadAnything = true);
+    return !readers.isEmpty();
   }
 
   private void arrangeTimelines() {
@@ -136,10 +152,10 @@ final class MendPlanner {
   /** System tables must not show what later steps have done. */
   private Set<String> namesOf(NightMember step) {
     Set<String> names = step.names();
-    if (step.readsSystemTables() && borrowed.contains(step)) {
+    if (step.mayReadAnything || (step.readsSystemTables() && borrowed.contains(step))) {
       steps.members().stream()
-          .filter(later -> later.order > step.order)
-          .forEach(later -> names.addAll(later.mayWrite()));
+          .filter(other -> step.mayReadAnything || other.order > step.order)
+          .forEach(other -> names.addAll(other.mayWrite()));
     }
     return names;
   }
@@ -234,7 +250,33 @@ final class MendPlanner {
                                 && timelineOf(name).isFollowedByOthers(step))
                     .findFirst()
                     .map("somebody has changed %s"::formatted))
+        .or(() -> newDependentOf(step).map(it -> "its CASCADE follows " + it.title()))
         .or(() -> outside.changeFor(step, request.followsChanges()));
+  }
+
+  /** A new step by which a CASCADE may take more or less along than it has done. */
+  private Optional<NightMember> newDependentOf(NightMember step) {
+    if (step.job().statements().stream()
+        .noneMatch(it -> StatementEffect.drops(it) && StatementEffect.hasWord(it, "cascade"))) {
+      return Optional.empty();
+    }
+    Set<String> dropped = step.mayWrite();
+    return decisions.running.keySet().stream()
+        .filter(it -> !it.isDone() && it.order < step.order)
+        .filter(it -> changesCascade(it, dropped))
+        .findFirst();
+  }
+
+  private static boolean changesCascade(NightMember step, Set<String> dropped) {
+    Set<String> written = step.mayWrite();
+    boolean wasDropped = !Collections.disjoint(written, dropped);
+    if (written.stream().anyMatch(step::definesView)) {
+      return wasDropped == Collections.disjoint(Sets.difference(step.names(), written), dropped);
+    }
+    return !wasDropped
+        && written.stream()
+            .flatMap(name -> ObjectNames.requiredSchema(name).stream())
+            .anyMatch(dropped::contains);
   }
 
   private static boolean hasAnotherPlace(WantedTimeline timeline, NightMember step) {

@@ -46,7 +46,13 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
           reachFromEarlier(point, demanderFrom(point));
         }
       }
-      if (timeline.runs(slot)) {
+      if (timeline.runs(slot) && lacksDroppedTable(point)) {
+        decisions.obstacles.add(
+            new MendDecisions.Obstacle(
+                slot.step().orElseThrow(),
+                new Staleness(Staleness.Cause.EXPIRED, name()),
+                Optional.empty()));
+      } else if (timeline.runs(slot)) {
         requireOwnWrite(point);
       } else if (start.isPresent() && timeline.shields(point)) {
         start = Optional.empty();
@@ -57,6 +63,14 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         requireCarry(start.get(), point);
       }
     }
+  }
+
+  /** For an UNDROP, the history has no table that a branch has mended and then dropped. */
+  private boolean lacksDroppedTable(int point) {
+    return timeline.isUndropped(point)
+        || (point > 0
+            && timeline.isUndropped(point - 1)
+            && !canRewind(point - 1, TouchedUnits.EVERYTHING));
   }
 
   /** A step whose write has been settled, or has left the timeline, would be applied twice. */

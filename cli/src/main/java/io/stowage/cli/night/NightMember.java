@@ -34,6 +34,9 @@ final class NightMember {
   /** Empty for a step that the present files do not have. */
   final Optional<FileJob> own;
 
+  /** Set by the planner if it reads a former view, of which neither files nor record tell. */
+  boolean mayReadAnything;
+
   private final Supplier<Optional<ScriptJob>> job;
 
   /** A job of the present files, with its statements that may change each name. */
@@ -135,10 +138,25 @@ final class NightMember {
                     && create.materializing().isPresent());
   }
 
+  /** Whether the files have its query for a view of this name, materialized or not. */
+  boolean definesView(String name) {
+    return (materializes(name) && !refreshes(name))
+        || changesOf(name).stream().anyMatch(SqlStatement.CreateView.class::isInstance);
+  }
+
   boolean usesRowsOf(String name) {
     return readsSystemTables()
+        || mayReadAnything
         || plan.queried().contains(name)
         || result().filter(it -> it.reads().containsKey(name)).isPresent();
+  }
+
+  /** Whether it may read a name that the files and the cluster's present views do not lead to. */
+  boolean readsUnseen(String name) {
+    return usesRowsOf(name)
+        && !readsSystemTables()
+        && !plan.names().contains(name)
+        && !mayWrite().contains(name);
   }
 
   /** What the present files have it do to a name. */

@@ -1,5 +1,6 @@
 package io.stowage.cli.night;
 
+import com.google.common.base.Ascii;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -17,6 +18,7 @@ import io.stowage.model.schema.PastTableName;
 import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,6 +50,10 @@ final class NightSteps {
   private final Map<Long, NightStep> absent = new HashMap<>();
   private final ListMultimap<String, NightStep> absentByFile;
   private final Set<String> presentFiles = new HashSet<>();
+
+  /** The names that the night may take from a view. */
+  private final Set<String> redefined = new HashSet<>();
+
   private final List<String> turnedFiles;
   private final ScriptObjectUse objects;
 
@@ -121,6 +127,9 @@ final class NightSteps {
               Optional.of(new NightMember.FileJob(node, changes, readsSystemTables)),
               () -> Optional.of(node.job()));
       members.add(member);
+      if (node.job().statements().stream().anyMatch(StatementEffect::mayEndView)) {
+        redefined.addAll(member.mayWrite());
+      }
       byId.put(member.id.step(), member);
       absent.remove(member.id.step());
     }
@@ -262,7 +271,30 @@ final class NightSteps {
 
   /** The files and tables outside the cluster that a step reads, also through views. */
   List<ExternalInput> externalInputsOf(NightMember step) {
-    return ExternalInput.allOf(
-        step.job(), objects.viewTextsOf(step.job(), step.plan.queried(), step.mayWrite()));
+    return ExternalInput.allOf(step.job(), fileViewsOf(step));
+  }
+
+  /**
+   * The texts of the views through which a step reads files. Only the record has those that the
+   * night has since dropped, renamed or replaced.
+   */
+  List<String> fileViewsOf(NightMember step) {
+    Set<String> changed = Sets.intersection(step.names(), redefined);
+    // A correction may read the same views as the step that it corrects.
+    Stream<NightStep> earlier =
+        step.isDone() || changed.isEmpty()
+            ? step.recorded.stream().filter(_ -> !changed.isEmpty())
+            : absentByFile.get(step.plan.file()).stream()
+                .filter(old -> !Collections.disjoint(old.plan().names(), changed));
+    Stream<String> recorded =
+        earlier
+            .flatMap(old -> old.result().stream())
+            .flatMap(result -> InputListing.viewTextsIn(result.inputs().listing()).stream());
+    return Stream.concat(
+            objects.viewTextsOf(step.job(), step.plan.queried(), step.mayWrite()).stream(),
+            recorded)
+        .filter(text -> Ascii.toLowerCase(text).contains("read_"))
+        .distinct()
+        .toList();
   }
 }

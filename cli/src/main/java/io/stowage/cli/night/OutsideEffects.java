@@ -489,7 +489,7 @@ final class OutsideEffects {
                                         lateWriteFor(name, step)
                                             .equals(Optional.of(LateWrite.CREATED)))));
     return new NightStep.StepInputs(
-        InputListing.of(files.getOrDefault(false, List.of())).toBytes(),
+        InputListing.of(files.getOrDefault(false, List.of())).toBytes(steps.fileViewsOf(step)),
         files.getOrDefault(true, List.of()).stream().map(ExternalInput.ListedFile::url).toList(),
         asIs);
   }

@@ -4,11 +4,11 @@ import static io.stowage.catalog.nightrecord.NameWrite.idIn;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.model.schema.ObjectIds;
-import io.stowage.model.schema.SchemaCommand;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
-import io.stowage.sql.statement.SqlStatement;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Follows tables by their ids, since a timeline has only the writes under one name. Nothing is put
@@ -69,7 +70,7 @@ record RenamedTables(
     for (NightMember step : arrivals.isEmpty() ? List.<NightMember>of() : steps.members()) {
       if (!step.isDone()
           || decisions.heldBack.containsKey(step)
-          || step.job().statements().stream().allMatch(RenamedTables::renames)) {
+          || step.job().statements().stream().allMatch(StatementEffect::renames)) {
         continue;
       }
       step.result()
@@ -79,10 +80,16 @@ record RenamedTables(
               (name, state) ->
                   Optional.ofNullable(arrivals.get(idIn(state)))
                       .filter(it -> step.order <= it.step.order)
-                      .filter(it -> step.plan.queried().contains(name) && !step.ranAsIs(name))
+                      .filter(it -> hasQueried(step, name) && !step.ranAsIs(name))
                       .filter(it -> isEditedSince(it, idIn(state), step.doneAt()))
                       .ifPresent(it -> obstruct(step, it.timeline.name, Optional.empty())));
     }
+  }
+
+  /** The plan lacks a name that the step has read through a view, which follows the RENAME. */
+  private static boolean hasQueried(NightMember step, String name) {
+    return step.plan.queried().contains(name)
+        || (!step.mayWrite().contains(name) && JobReceipt.describedBy(name).isEmpty());
   }
 
   /** The last name of each table that the night has renamed, but has not made or emptied. */
@@ -93,10 +100,7 @@ record RenamedTables(
       for (WantedTimeline.Slot slot : timeline.slots) {
         Optional<NameWrite> write =
             slot.write().filter(it -> steps.isOwn(it.step()) && !it.after().isEmpty());
-        Optional<NightMember> renamer =
-            slot.step()
-                .filter(
-                    it -> it.changesOf(timeline.name).stream().anyMatch(RenamedTables::renames));
+        Optional<NightMember> renamer = slot.step().filter(it -> renames(it, timeline.name));
         if (write.isPresent() && renamer.isPresent()) {
           arrivals.merge(
               idIn(write.get().after()),
@@ -111,6 +115,12 @@ record RenamedTables(
     return arrivals;
   }
 
+  private static boolean renames(NightMember step, String name) {
+    return Stream.concat(Stream.of(name), ObjectNames.requiredSchema(name).stream())
+        .flatMap(it -> step.changesOf(it).stream())
+        .anyMatch(StatementEffect::renames);
+  }
+
   private static boolean isEditedSince(Arrival arrival, long table, long moment) {
     WantedTimeline timeline = arrival.timeline;
     boolean hasItsNameBack = idIn(timeline.stateAt(0)) == table;
@@ -123,11 +133,6 @@ record RenamedTables(
   private void obstruct(NightMember step, String name, Optional<NightMember> remedy) {
     decisions.obstacles.add(
         new MendDecisions.Obstacle(step, new Staleness(Staleness.Cause.EDITED, name), remedy));
-  }
-
-  private static boolean renames(SqlStatement statement) {
-    return statement instanceof SqlStatement.ChangeSchema change
-        && change.command() instanceof SchemaCommand.RenameObject;
   }
 
   /** The objects that have had one of some names, and have lost it. */

@@ -272,7 +272,10 @@ final class ScriptObjectUse {
     if (expanded.contains(from)) {
       expanded.add(to);
     }
+    viewTexts.putAll(to, List.copyOf(viewTexts.get(from)));
     List.copyOf(viewInputs.get(from)).forEach(input -> link(to, input));
+    // In a mend, the cluster's views have followed the rename already.
+    List.copyOf(viewsAbove.get(to)).forEach(view -> link(view, from));
     List.copyOf(viewsAbove.get(from)).forEach(view -> link(view, to));
   }
 
@@ -284,7 +287,8 @@ final class ScriptObjectUse {
   /** The object itself, or for a schema the views and views' inputs in it. */
   private Stream<String> withContents(String name) {
     return ObjectNames.isSchema(name)
-        ? Stream.concat(viewInputs.keySet().stream(), viewsAbove.keySet().stream())
+        ? Stream.of(viewInputs, viewsAbove, viewTexts)
+            .flatMap(it -> it.keySet().stream())
             .filter(object -> object.startsWith(name))
         : Stream.of(name);
   }

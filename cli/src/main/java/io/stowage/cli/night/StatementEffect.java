@@ -124,6 +124,21 @@ enum StatementEffect {
                 || command instanceof SchemaCommand.PurgeTables));
   }
 
+  static boolean renames(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeSchema change
+        && change.command() instanceof SchemaCommand.RenameObject;
+  }
+
+  static boolean undrops(SqlStatement statement) {
+    return statement instanceof SqlStatement.ChangeSchema change
+        && change.command() instanceof SchemaCommand.UndropTable;
+  }
+
+  /** Whether a name may no longer mean the query of a view after it. */
+  static boolean mayEndView(SqlStatement statement) {
+    return drops(statement) || renames(statement) || statement instanceof SqlStatement.CreateView;
+  }
+
   /** Whether it may put new rows into a table that exists. */
   static boolean addsRows(SqlStatement statement) {
     return switch (withoutExplain(statement)) {

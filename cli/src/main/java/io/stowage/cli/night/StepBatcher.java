@@ -99,9 +99,10 @@ record StepBatcher(
                 });
     for (NameReplay replay : replays) {
       connect.accept(replay.connectedSteps());
-      // No graph orders the steps of another night.
+      // No graph orders the steps of another night, or knows the inputs of a view that is gone.
       List<NightMember> running = replay.timeline().users.stream().filter(decisions::runs).toList();
-      if (running.stream().anyMatch(it -> it.own.isEmpty())
+      if (running.stream()
+              .anyMatch(it -> it.own.isEmpty() || it.readsUnseen(replay.timeline().name))
           && running.stream().anyMatch(replay.timeline()::isWrittenBy)) {
         connect.accept(running);
       }

@@ -307,7 +307,8 @@ final class WantedTimeline {
     Slot slot = slots.get(point);
     if (slot.author != Author.SERIES
         || isActive(slot)
-        || slot.write.filter(NameWrite::startsAfresh).isEmpty()) {
+        || slot.write.filter(NameWrite::startsAfresh).isEmpty()
+        || isUndropped(point)) {
       return false;
     }
     NameWrite write = slot.write.orElseThrow();
@@ -324,6 +325,32 @@ final class WantedTimeline {
                                 .isEmpty())
                 .filter(it -> it.step.filter(step -> step.refreshes(name)).isEmpty())
                 .noneMatch(it -> isActive(it) && redefines(it)));
+  }
+
+  /**
+   * Whether a step reads or refreshes a view whose query neither the cluster nor the files have.
+   */
+  boolean isFormerView(NightMember step) {
+    int point = pointOf(step);
+    String state = stateAt(point);
+    boolean isFormer =
+        step.refreshes(name)
+            ? NameWrite.idIn(state) != NameWrite.idIn(present)
+            : state.contains("v") && !state.equals(present) && step.plan.queried().contains(name);
+    return isFormer
+        && !state.isEmpty()
+        && slots.subList(0, point).stream()
+            .flatMap(slot -> slot.step.stream())
+            .noneMatch(it -> it.definesView(name));
+  }
+
+  /** Whether a slot has dropped the table, and the files may bring its rows back afterwards. */
+  boolean isUndropped(int point) {
+    return slots.get(point).write.filter(it -> it.after().isEmpty()).isPresent()
+        && slots.subList(point, slots.size()).stream()
+            .flatMap(slot -> slot.step.stream())
+            .flatMap(step -> step.changesOf(name).stream())
+            .anyMatch(StatementEffect::undrops);
   }
 
   /** The record shows a REFRESH as a new table, although it keeps the query that it finds. */

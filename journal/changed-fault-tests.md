@@ -398,3 +398,7 @@ A model that wrote none of the redesign read every change to them since 04b6a0b5
 | `aTransactionsTargetIsAnInputOfItsOtherWrites` | The case is gone of a transaction that edits a table, reads it, and writes another from constants. | Back, but **it expects `stale` where it expected 0**. The record has the reads of a whole step, and not of each statement. That errs on the safe side. |
 | `aLateFileIsLoadedAfterTheNextNight` | It no longer demands that the next night has nothing to do. | Left so. It compares the rows twice. |
 | `NightHistoryTest`, `UnseenSubpartitionsTest` | Deleted with their classes | A running job is now cancelled, which `NightWatchesTest` shows. `night-export-in-doubt-taken-for-late-file` has a job in doubt. |
+
+## A short gap in copies that a script could miss
+`store-open-cursor-blocks-repair` hides a worker's files, and waits until a table has fewer copies. At a load of 150 it once saw no such moment in 60 s. A trace of three runs showed that the gap lasts only 1.2 to 5 s,
+since repair then writes every file again. That the failed run had missed it is inferred: its nodes' logs were not kept. The script now also takes the return of all hidden files as proof that they were missed. Its limits and its checks are the same.

@@ -53,7 +53,7 @@ class Patched(Sequence):
 
 
 class Reruns:
-    """Each night is run, its source is corrected, and it is run again, twice over. Half of the runs are killed. Its last job is an append that cannot be repeated."""
+    """Each night is run, its source is corrected, and it is run again, twice over. Half of the runs are killed. Its last job is an append, which must be there once."""
     name, pause, read_pause, maintain, keeps_history = 'reruns', 1, 5, None, True
     setup = [('CREATE TABLE nsource (id bigint, v bigint)', BY_ID), ('CREATE TABLE nlog (night bigint, total bigint)', ''),
              (f'INSERT INTO nsource SELECT i, 0 FROM {series(1, 1000)}', '')]

@@ -401,4 +401,25 @@ A model that wrote none of the redesign read every change to them since 04b6a0b5
 
 ## A short gap in copies that a script could miss
 `store-open-cursor-blocks-repair` hides a worker's files, and waits until a table has fewer copies. At a load of 150 it once saw no such moment in 60 s. A trace of three runs showed that the gap lasts only 1.2 to 5 s,
-since repair then writes every file again. That the failed run had missed it is inferred: its nodes' logs were not kept. The script now also takes the return of all hidden files as proof that they were missed. Its limits and its checks are the same.
+since repair then writes every file again. That the failed run had missed it is inferred: its nodes' logs were not kept. The script now also takes the return of all hidden files as proof that they were missed. Its limits are the same.
+
+A model that did not write the change read it. The script still fails on its bug, but could now pass in two more cases. A worker without files is refused again. A count of copies that never falls although repair has
+run is no longer seen here. `ReplicaTrackerTest` checks without a race that a damaged copy is given up.
+
+## Tests changed from 74c471ed8 to d44b0ed2e
+A model that wrote none of them read them. It ran the first three and the listing script, and planted no faults. **None had to be restored.**
+
+| Change | Verdict |
+|---|---|
+| `CatalogCodecTest` checks replies once for each kind of request | **As strict.** `CatalogRequestCodec.replyTo` goes only by the class of the request or of the query that it wraps, and the test's key has both. Wrappers cannot nest. Every request is still checked. |
+| `TransferSchedulerTest.aSmallTransferOvertakesALargeOneUntilThatIsDue` | **As strict.** The ranks have the same times, and the arrivals and the expected order are the same. So an order by arrival or by size still fails. The requests no longer wait 11 s in a queue that stands still, where a probe is now right and has a test of its own. |
+| `CatalogMemoryLimitTest` starts the codec first (25bf1659d) | **As strict.** It encodes an empty reply, which prepares nothing of the 70 MB one. The limit is still 64 MB. |
+| `external-folder-appears-file-by-file` lists up to 500 times (a44cbb0f1) | **Stricter.** Its control is now asserted, so the expected failure cannot hide it. |
+| Four scripts bear a thread or a file that has gone (c79b78083) | **As strict.** A thread that has gone counts as not traced, so the wait goes on. A file that has gone is skipped, where the script gave no verdict before. The other cluster is only stopped before its file is copied. |
+| Four scenarios share `ScenarioPhases` | **The same** steps, faults and limits |
+| `NightReceiptsTest`, `NightWatchesTest`, `ColdYearsTest`, `TableExcerptTest` | **Stricter.** One case now demands `stale` where it had accepted a night that ignored an edit. |
+
+**The control of `upgrade-repeat-of-old-key-loses-its-outcome` got 55000, which is no bug of the system.** It repeated a batch without declaring it, which [is refused](../docs/job-keys.md#batches-under-autocommit) since 22722086b.
+The script was at fault, since any failed check counted as its expected failure. It now asserts that refusal, the first answers for a declared repeat, and that no repeat stores a row. Only the known 40003 is left to fail.
+The controls of `access-loopback-password-asked-for` and `external-single-file-in-doubt-for-good` could be hidden in the same way. They hold, and are now asserted.
+That of `plan-fitting-layouts-move-rows-after-fault` held twice and is unchanged, so it can still be hidden.

@@ -625,3 +625,36 @@ They had 61 faults and 18,625 requests, and 5,159 answers were compared. **All f
 **There was no time for the other workloads and faults,** among them Iceberg, S3, exports, `splits`, pools, takeovers, drains, backups, full disks, upgrades and TLS. No seed had a short queue.
 The check does not read `system.audit`, and no run lasted until a day of it was archived. So these runs do not test [the likely cause of the diverged member](where-the-time-goes.md#a-member-that-had-diverged). Nor does the record show whether a receiver followed a moved output.
 One night was overtaken, in seed 28102, but before its first job, which counts as an open outcome. So no real case has met the new excuse for 55000 yet.
+
+## Seeds 41001 to 41010
+A model that wrote none of the product's code ran them at d44b0ed2e, after the changes to held rows, stalled requests and mended nights. Each ran once, for 120 seconds, two at a time beside a full build, and all but the first with `--each-fault`.
+They had 145 faults and 55,840 requests. 7,652 writes were confirmed, and 14,790 answers were compared. **All ten held.** Together they judged 94 of the 115 promises, some only in part.
+
+| Seed | Workloads, beside `ledger` | Faults, before the last blackout and lost disks | Faults | Requests |
+|---|---|---|---|---|
+| 41001 | The default, with an upgrade from 04b6a0b5 | The default | 13 | 7,169 |
+| 41002 | `sessions`, `resent`, `heavy`, with the default retention | Slow workers, a pause, a cordon, kills, aimed faults, lost replies | 14 | 5,873 |
+| 41003 | `keys`, `claims`, `resent` | Power cuts of all nodes and of some, pauses, an aimed fault, a one-way cut | 10 | 6,329 |
+| 41004 | `patched`, `reruns`, `dice`, `doubles` | A takeover, which two of three jobs felt; slow workers, pauses, a kill, garbled blocks | 12 | 4,944 |
+| 41005 | `rights`, `revoked`, `intruder`, `heirs`, with TLS | Each member killed in turn, pauses, isolation, a cordon, wrong clocks | 14 | 7,552 |
+| 41006 | `groups`, `regroup`, `computed`, `orders`, `placement`, `keys`, with small groups and computed copies | Two rolling restarts, a slow worker, a pause, flicker | 22 | 5,913 |
+| 41007 | `sessions`, `churn`, `imports`, `past`, `days` | Gentle restarts, cut clients, all coordinators paused, floods, aimed faults | 18 | 3,852 |
+| 41008 | `computed`, `patched`, `pages`, `slow`, `columns`, with computed copies | Slow and lossy links, slow workers, a power cut, damage, a hung disk | 12 | 4,453 |
+| 41009 | `iceberg`, `s3-folder`, `folder`, `file.parquet`, `exports`, `reruns` | A bad store, a cordon, pauses, kills, cuts | 14 | 4,779 |
+| 41010 | `values`, `names`, `types`, `moments`, `reuse`, `claims`, with TLS | A slow worker, no majority, pauses, several workers at once, an empty disk | 16 | 4,976 |
+
+**Seen, and no breach:**
+- `planning_ms` reached 13 s while all coordinators were paused, 16 s without a majority, and 40 s for files in a store that was late. It includes such waits.
+- With the default retention, all four REPEATABLE READ transactions that ran to their end read equal counts. With a retention of 0, all nine got 40001, four of them at their first query.
+- The longest request took 86 s, across two power cuts.
+
+**Not covered:**
+- P34, P37, P40, P42, P45, P47, P55 to P57, P59, P82, P89, P93, P97 to P100, P111, P113, P114 and P143. So no run had pools, drains, backups, amnesia, full disks, `splits` or `hostile`. TLS was used, but no stranger called.
+- No workload is aimed at [held rows](held-rows.md), roles, `system.audit`, `read_postgres` or `LEDGER`. The check's transactions have too few INSERTs for a row to be held.
+- `reruns` demands that a mended night's append is there once, but does not read its value. Only six nights were mended.
+- A fault lasts until its round heals, which a cordon does at once. So one slow worker and one pause in seed 41002 lasted a second.
+
+**Changes to the check.** It already had slow workers, pauses, cordons and both kinds of rolling restart.
+- Before the runs: the form `isolation` accepts 0A000 only for SERIALIZABLE. That is stricter, makes the same choices, and has a forged record. With `--upgrade-from` a release that refuses REPEATABLE READ, `sessions` now needs `--once-finalized`.
+- `falsify.py` caught 37 of the 38 forgeries that fit the record of seed 41002, and **missed `read_only_is_ignored`**. That forgery had edited a late key's refusal, which breaks another promise. It now edits one under READ ONLY, and is caught. The verdict was not changed.
+- The printed count of reruns counted stale nights, and was 0 since appends are mended. It now counts the runs that repeated a job. No judgement uses it.

@@ -658,3 +658,6 @@ They had 145 faults and 55,840 requests. 7,652 writes were confirmed, and 14,790
 - Before the runs: the form `isolation` accepts 0A000 only for SERIALIZABLE. That is stricter, makes the same choices, and has a forged record. With `--upgrade-from` a release that refuses REPEATABLE READ, `sessions` now needs `--once-finalized`.
 - `falsify.py` caught 37 of the 38 forgeries that fit the record of seed 41002, and **missed `read_only_is_ignored`**. That forgery had edited a late key's refusal, which breaks another promise. It now edits one under READ ONLY, and is caught. The verdict was not changed.
 - The printed count of reruns counted stale nights, and was 0 since appends are mended. It now counts the runs that repeated a job. No judgement uses it.
+
+**Seed 41011 held too.** It ran once at 800143a11, since two changes had followed: one to held upserts, which it does not reach, and one to the window of transfers.
+It had `ledger`, `resent`, `keys`, `pages` and `doubles` under slow and lossy links, slow workers, pauses and kills: 19 faults, 6,416 requests and 2,744 answers compared.

@@ -268,3 +268,14 @@ Taking a link for slow after one very late answer gained nothing that could be t
 | MB a job | 29.7; 29.6; 29.6 | 33.1; 33.3; 32.6 |
 
 Other tenants' load fell from each of those runs to the next, which favours the new build, so they show no gain. The goal was 1.35 times at scale 30, which was not run.
+
+With windows that shrink back while they are not filled, most of the loss on capped links is gone. The seed is another, so the two tables differ in more than that change.
+
+| `capped-links`, seed 4401 | 04b6a0b5 | 800143a11 | Goal |
+|---|---|---|---|
+| Jobs an hour | 9,489; 8,546; 8,943 | 8,895; 8,208; 8,392 | 1.15 times |
+| Copies, MB | 315; 351; 330 | 380; 386; 383 | |
+| MB a job | 7.00; 7.69; 7.31 | 7.43; 7.72; 7.84 | at most 5% more |
+| Links, % full during the jobs | 83; 82; 81 | 79; 75; 82 | |
+
+That is 0.94 of the old rate. The links are four fifths full, so a gain must come from fewer bytes. Over half of the copies' bytes are of tasks that read an exchange, whose copies no holder can compute.

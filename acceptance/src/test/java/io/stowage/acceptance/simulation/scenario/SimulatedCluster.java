@@ -68,6 +68,7 @@ final class SimulatedCluster {
   private final SimulationEventLoop simulation;
   private final Map<String, CoordinatorProcess> coordinatorProcesses = new TreeMap<>();
   private final Map<String, SimulatedDisk> coordinatorDisks = new TreeMap<>();
+  private final List<Long> coordinatorCrashes = new ArrayList<>();
   private final Map<WorkerId, SimulatedProcess> workers = new TreeMap<>();
 
   private final Map<WorkerId, WorkerCordon> cordons = new TreeMap<>();
@@ -113,7 +114,12 @@ final class SimulatedCluster {
             Duration.ofHours(1),
             SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT);
     coordinatorProcesses.put(name, target);
+    var _ = target.node().watch(() -> coordinatorCrashes.add(simulation.nanos()));
     target.node().start(() -> target.coordinator().complete(CoordinatorNode.start(config)));
+  }
+
+  long coordinatorCrashesSince(long nanos) {
+    return coordinatorCrashes.stream().filter(at -> at >= nanos).count();
   }
 
   /** Does nothing if the worker is running. */

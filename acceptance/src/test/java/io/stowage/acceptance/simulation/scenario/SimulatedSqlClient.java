@@ -2,6 +2,7 @@ package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.acceptance.simulation.shim.ClockShims;
+import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.coordinator.reply.CommandTag;
@@ -197,11 +198,19 @@ final class SimulatedSqlClient {
     if (answer instanceof SimulatedClientAnswer.Failed failed) {
       simulation.check(
           allowed.contains(failed.state())
-              || isExpected(failed, Duration.ofNanos(simulation.nanos() - since)),
+              || isExpected(failed, Duration.ofNanos(simulation.nanos() - since))
+              || hasOutlivedTooManyCoordinators(failed, since),
           "a job failed without an excuse",
           failed);
     }
     return answer;
+  }
+
+  /** P57 has a job fail after two crashes, a third in isolation, and a fourth a minute later. */
+  private boolean hasOutlivedTooManyCoordinators(SimulatedClientAnswer.Failed failed, long since) {
+    return failed.message().equals(JobCrashHistory.TOO_MANY_CRASHES.message())
+        && cluster.coordinatorCrashesSince(since) >= JobCrashHistory.DEATHS_BEFORE_ISOLATION + 2
+        && simulation.nanos() - since >= JobCrashHistory.WAIT_FOR_LAST_TRY.toNanos();
   }
 
   private static boolean isExpected(SimulatedClientAnswer.Failed failed, Duration waited) {

@@ -263,6 +263,7 @@ The entries also use these terms:
 - To be tidied: `ExpressionAstBuilder` and `NumericVector` should be split, and `Draft`, `Namespace` and `Workspace` need fuller names.
 - The SQL fuzzer's longest run ended as failed, because of the five timeouts below. Four of them remain. [Its last run](long-runs.md) failed too, for twelve slow plans on an overloaded machine.
 - [The promise check](promise-check.md) reports P30 for joins that move a partition during a fault, as the design allows. They also do so after one, [while coordinators still leave out workers](promise-check.md#the-exchanges-in-seed-928) that jobs had failed to reach.
+- A simulation's seed [can give another trace in another JVM](changed-fault-tests.md#a-job-that-really-outlives-four-coordinators).
 - On a machine that is several times overloaded, slow links are noticed late, and `SlowNetworkTest` [can see repeated work](repeats-on-slow-links.md).
 - [A night of 9,000 jobs](night-mending.md#open-problems) has not been shown to start, or to find nothing to do, within 5 s. Nights go by names, and their fuzzers still find bugs around RENAME and REFRESH.
 

@@ -661,3 +661,5 @@ They had 145 faults and 55,840 requests. 7,652 writes were confirmed, and 14,790
 
 **Seed 41011 held too.** It ran once at 800143a11, since two changes had followed: one to held upserts, which it does not reach, and one to the window of transfers.
 It had `ledger`, `resent`, `keys`, `pages` and `doubles` under slow and lossy links, slow workers, pauses and kills: 19 faults, 6,416 requests and 2,744 answers compared.
+
+**Seed 41012 held** at 77dc74a15, after the last fixes to nights. It had `reruns`, `patched`, `ledger` and `swap` under the default faults: 5,535 requests, 4 reruns and 1,626 answers compared.

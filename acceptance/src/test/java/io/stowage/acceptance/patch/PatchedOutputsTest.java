@@ -305,6 +305,15 @@ class PatchedOutputsTest {
     }
   }
 
+  /** Two runs move the same bytes only if they find the files on the same workers. */
+  private static void awaitThirdCopiesOfFacts() throws InterruptedException {
+    String copies = "SELECT min_copies FROM system.tables WHERE name = 'facts'";
+    for (int tries = 0; !answer(copies).equals(List.of("3")); tries++) {
+      assertThat(tries).as("looks for the third copies").isLessThan(1200);
+      Thread.sleep(50);
+    }
+  }
+
   private static JobMetrics assertWithinNaivePlan(String query) {
     JobMetrics job = create(query);
     run("SET planner = naive");
@@ -316,7 +325,7 @@ class PatchedOutputsTest {
   }
 
   @Test
-  void aPatchIsGivenUpBeforeItsRowIdsMove() {
+  void aPatchIsGivenUpBeforeItsRowIdsMove() throws InterruptedException {
     String query =
         "SELECT day, count(*) OVER (PARTITION BY day) FROM (SELECT at::date AS day FROM facts) x";
     run(
@@ -324,6 +333,7 @@ class PatchedOutputsTest {
         "INSERT INTO facts SELECT i, DATE '2024-01-01' + i % 300, 0 FROM generate_series(1, 120000) g(i)");
     create(query);
     run("DELETE FROM facts WHERE k < 300");
+    awaitThirdCopiesOfFacts();
     assertThat(answer("EXPLAIN CREATE OR REPLACE TABLE result AS " + query).getLast())
         .contains(PATCHED);
     long shuffled = create(query).counters().shuffledBytes();

@@ -426,10 +426,10 @@ That of `plan-fitting-layouts-move-rows-after-fault` held twice and is unchanged
 
 ## A job that really outlives four coordinators
 Seed 7 of `HistorySimulationTest` failed in two of five JVMs, with 58000 "without an excuse". Its trace shows the job's coordinator killed four times, each about 10 ms or less after the job's start, the last two in isolation and a minute apart.
-P57 promises just that failure, so the check was wrong. The simulated client now accepts that one error, and only if the simulator itself has crashed four coordinators since the request, and a minute has passed.
-It does not ask whether they were that job's. Workers' crashes still excuse nothing.
+P57 promises just that failure, so the check was wrong. The simulated client now accepts that one error, and only if the simulator itself has crashed the job's coordinator four times while the job ran, with a minute after the third.
+A model that did not write it agreed that the check was wrong, and found a first version too wide, which counted any coordinator's crash. Workers' crashes still excuse nothing.
 
 The same seed gave three different traces in three JVMs. Probably some code walks a set whose order differs between JVMs. We did not find it, and it means that each run of the tests tries other schedules.
 
 `PatchedOutputsTest.aPatchIsGivenUpBeforeItsRowIdsMove` is no fault test. It compares the bytes of two runs, and once the first moved exactly twice as much. It passed 36 times alone.
-Our guess is that third copies were still to be reported, so that the first run had twice the tasks. The test now waits for those, and its assertion is the same.
+Our guess is that third copies were still to be reported, so that the first run had twice the tasks. The test now waits for those, and its assertion is the same. It so no longer meets that state, and the cause is not confirmed.

@@ -7,7 +7,11 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
@@ -68,7 +72,7 @@ final class SimulatedCluster {
   private final SimulationEventLoop simulation;
   private final Map<String, CoordinatorProcess> coordinatorProcesses = new TreeMap<>();
   private final Map<String, SimulatedDisk> coordinatorDisks = new TreeMap<>();
-  private final List<Long> coordinatorCrashes = new ArrayList<>();
+  private final Map<Long, List<Long>> ownerCrashesByJob = new TreeMap<>();
   private final Map<WorkerId, SimulatedProcess> workers = new TreeMap<>();
 
   private final Map<WorkerId, WorkerCordon> cordons = new TreeMap<>();
@@ -114,12 +118,26 @@ final class SimulatedCluster {
             Duration.ofHours(1),
             SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT);
     coordinatorProcesses.put(name, target);
-    var _ = target.node().watch(() -> coordinatorCrashes.add(simulation.nanos()));
+    var _ = target.node().watch(() -> noteCrashOf(name));
     target.node().start(() -> target.coordinator().complete(CoordinatorNode.start(config)));
   }
 
-  long coordinatorCrashesSince(long nanos) {
-    return coordinatorCrashes.stream().filter(at -> at >= nanos).count();
+  private void noteCrashOf(String coordinator) {
+    for (JobRecord job : jobsIn(JobState.RUNNING)) {
+      if (job.owner().name().equals(coordinator)) {
+        ownerCrashesByJob.computeIfAbsent(job.id(), _ -> new ArrayList<>()).add(simulation.nanos());
+      }
+    }
+  }
+
+  List<JobRecord> jobsIn(JobState state) {
+    return catalog.peek(
+        new CatalogQuery.ListJobs(JobFilter.inStates(state), true, false, CatalogQuery.MAX_PAGE));
+  }
+
+  /** When the job's coordinator has crashed while the job was running. */
+  List<Long> ownerCrashesOf(long job) {
+    return ownerCrashesByJob.getOrDefault(job, List.of());
   }
 
   /** Does nothing if the worker is running. */

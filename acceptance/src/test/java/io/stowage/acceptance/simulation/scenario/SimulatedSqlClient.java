@@ -3,6 +3,7 @@ package io.stowage.acceptance.simulation.scenario;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.acceptance.simulation.shim.ClockShims;
 import io.stowage.catalog.job.JobCrashHistory;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.coordinator.reply.CommandTag;
@@ -199,7 +200,7 @@ final class SimulatedSqlClient {
       simulation.check(
           allowed.contains(failed.state())
               || isExpected(failed, Duration.ofNanos(simulation.nanos() - since))
-              || hasOutlivedTooManyCoordinators(failed, since),
+              || hasOutlivedTooManyCoordinators(failed),
           "a job failed without an excuse",
           failed);
     }
@@ -207,10 +208,19 @@ final class SimulatedSqlClient {
   }
 
   /** P57 has a job fail after two crashes, a third in isolation, and a fourth a minute later. */
-  private boolean hasOutlivedTooManyCoordinators(SimulatedClientAnswer.Failed failed, long since) {
-    return failed.message().equals(JobCrashHistory.TOO_MANY_CRASHES.message())
-        && cluster.coordinatorCrashesSince(since) >= JobCrashHistory.DEATHS_BEFORE_ISOLATION + 2
-        && simulation.nanos() - since >= JobCrashHistory.WAIT_FOR_LAST_TRY.toNanos();
+  private boolean hasOutlivedTooManyCoordinators(SimulatedClientAnswer.Failed failed) {
+    if (!failed.message().equals(JobCrashHistory.TOO_MANY_CRASHES.message())) {
+      return false;
+    }
+    List<List<Long>> crashes =
+        cluster.jobsIn(JobState.FAILED).stream()
+            .filter(job -> job.failure().equals(Optional.of(JobCrashHistory.TOO_MANY_CRASHES)))
+            .map(job -> cluster.ownerCrashesOf(job.id()))
+            .toList();
+    return !crashes.isEmpty()
+        && crashes.stream()
+            .allMatch(
+                at -> at.size() >= 4 && at.getLast() - at.get(2) >= TimeUnit.MINUTES.toNanos(1));
   }
 
   private static boolean isExpected(SimulatedClientAnswer.Failed failed, Duration waited) {

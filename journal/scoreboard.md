@@ -253,6 +253,9 @@ Timed alternately on a machine of 32 cores that ran nothing else. Every answer w
 | Processor ms a job | 407; 391; 411 | 307; 308; 342 | half |
 | MB a job | 3.69 | 4.09 | at most 5% more |
 
+Those rates vary far more than the processor time, so we timed cd0f18fc2 against 74c471ed8, and kept more figures. It did 268,775, 300,801 and 195,786 jobs an hour, against 269,316, 280,797 and, on a disturbed host, 163,484.
+In its slow run the jobs took the usual 5.3 s, and the last third copy 2.1 s more, where it usually takes 0.2. That is about one round of repair. We did not trace which copy was left to it, nor whether 74c471ed8 can do the same.
+
 | `capped-links` | 04b6a0b5 | 74c471ed8 |
 |---|---|---|
 | Jobs an hour | 8,926; 7,552; 8,014 | 6,639; 6,252; 6,841 |

@@ -433,3 +433,7 @@ The same seed gave three different traces in three JVMs. Probably some code walk
 
 `PatchedOutputsTest.aPatchIsGivenUpBeforeItsRowIdsMove` is no fault test. It compares the bytes of two runs, and once the first moved exactly twice as much. It passed 36 times alone.
 Our guess is that third copies were still to be reported, so that the first run had twice the tasks. The test now waits for those, and its assertion is the same. It so no longer meets that state, and the cause is not confirmed.
+
+## A garbled reply that was not garbled
+`job-garbled-reply-loses-rows` changes two bytes at a fixed place of a reply. In one run no packet had that shape, so the script could not tell. We do not know why; another coding, or two replies in one packet, would move the place.
+It now sends its query until the fault has struck, at most 60 times. Every answer before that must be right, and the last is judged as before. Two of six runs on a busy machine needed a second query.

@@ -282,3 +282,14 @@ With windows that shrink back while they are not filled, most of the loss on cap
 | Links, % full during the jobs | 83; 82; 81 | 79; 75; 82 | |
 
 That is 0.94 of the old rate. The links are four fifths full, so a gain must come from fewer bytes. Over half of the copies' bytes are of tasks that read an exchange, whose copies no holder can compute.
+
+`uneven-fleet` was shortened as before, with a new seed for each run. Other tenants disturbed the first pair.
+
+| | 04b6a0b5 | 77dc74a15 | Goal |
+|---|---|---|---|
+| Slow workers: wide jobs' ratio | 2.13; 1.82; 1.86 | 1.09; 0.95; 1.03 | 1.25 |
+| Slow workers: small jobs' ratio | 2.27; 1.71; 1.05 | 1.04; 0.76; 0.77 | 2 |
+| A pause: wide jobs' ratio | 1.47; 1.75; 1.47 | 1.05; 1.03; 1.12 | 1.25 |
+| A pause: small jobs' ratio | 1.82; 1.16; 1.04 | 0.90; 0.88; 1.06 | 2 |
+| A healthy wide job, s | 7.65; 2.85; 2.28 | 2.58; 1.70; 1.50 | |
+| MB a job | 43; 110; 142 | 132; 181; 188 | |

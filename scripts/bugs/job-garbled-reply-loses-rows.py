@@ -8,6 +8,7 @@ Fix: a checksum of the whole message.
 """
 import re
 import subprocess
+import time
 
 from _links import cuttable_cluster, enter_namespace, wait_for_three_copies
 from harness import expect, expect_equal, main
@@ -29,9 +30,14 @@ def reproduce():
         for at in PLACES:
             subprocess.run(['nft', f'add rule inet cuts arrived tcp sport {{ {ports} }} @th,{at * 8},24 {MEASURE} '
                                    f'numgen inc mod 1000000 0 counter @th,{(at + 2) * 8},16 set 0x55aa'], check=True)
-        answer = s.outcome(QUERY)
+        # A reply has its count at one of those places only usually, so the query is sent until the fault has struck.
+        answers = [s.outcome(QUERY)]
+        while network.dropped() == 0 and len(answers) < 60:
+            time.sleep(0.5)
+            answers.append(s.outcome(QUERY))
         assert network.dropped() > 0, 'no packet was changed'
-        expect('the answer is right, or an error that names a fault', answer == RIGHT or re.match('58|XX001', str(answer)), answer)
+        expect('the answers before the fault are right', all(answer == RIGHT for answer in answers[:-1]), answers)
+        expect('the answer is right, or an error that names a fault', answers[-1] == RIGHT or re.match('58|XX001', str(answers[-1])), answers[-1])
 
 
 enter_namespace()

@@ -40,6 +40,9 @@ record ClusterMigration(
     if (stored < 8 && target >= 8) {
       toVersion8(stored);
     }
+    if (stored < 9 && target >= 9) {
+      toVersion9(stored);
+    }
     return nodes.clusterVersion();
   }
 
@@ -67,6 +70,11 @@ record ClusterMigration(
   }
 
   private void toVersion8(int stored) {
+    replicas.keepFilesForUpgrade(objects.directory().image().lastId(), stored);
+    nodes.setUnboundViews(true);
+  }
+
+  private void toVersion9(int stored) {
     replicas.keepFilesForUpgrade(objects.directory().image().lastId(), stored);
     nodes.setUnboundViews(true);
   }

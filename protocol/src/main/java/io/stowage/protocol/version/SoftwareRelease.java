@@ -133,7 +133,7 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which the catalog writes an audit. */
   public static final int AUDIT_VERSION = 8;
 
-  private static final int VERSION = 8;
+  private static final int VERSION = 9;
 
   public static final SoftwareRelease CURRENT =
       new SoftwareRelease(System.getProperty("stowage.release", "development"), VERSION, VERSION);

@@ -14,8 +14,33 @@ each rule had gaps, and where none applied the night was stale. The receipts wer
 - **The branch** (`NightBranch`) is the workspace of a transaction. It starts from the present table and takes writes out, so a unit that was empty or is replaced whole needs no history.
   Others' appends are carried over as files, or as rows once compaction has mixed them with the night's. COMMIT publishes it.
 - **Batches** (`StepBatcher`). Steps that share a table which is put back are one transaction. Batches that depend on each other in a circle are merged. A first run publishes job by job, as before.
-- **Later nights.** Their edits of a unit that is put back are replayed from the scripts in their records.
-- **`Staleness`** has the four reasons for which a step cannot run.
+- **Later nights.** Their edits of a unit that is put back are replayed from the scripts in their records, on the inputs that they had.
+- **`Staleness`** has the reasons for which a step cannot run, and `StaleAdvice` tries each way out before it names one.
+
+## Replaying only on evidence
+At first a replay took three things for granted: that a step gives the same rows again, that its inputs are still its own, and that time stands still. So it made any missing version anew, back to the first night of the series.
+That erased [a dimension's history](bugs/night-late-correction-erases-history-of-dimension.md), gave [old rows new keys](bugs/night-replay-gives-earlier-night-new-keys.md), and [counted Monday twice](bugs/night-mend-replays-later-night-on-other-input.md). Now each of them rests on something recorded.
+
+| What a replay needs | Where it comes from | If it is missing |
+|---|---|---|
+| The table as the night before left it | The history. A mend enters the versions between two nights there (`InterimVersions`). | Stale |
+| The tables that a later night read | The states in its record (`ReplayedRead`) | Stale |
+| Its files | Its listing. Newer files are passed over. | Stale |
+| Its clock and its seed | `StepMoment` | For a record of cluster version 8, the start of its last job and a new seed |
+
+These other ways were reasoned, and not built.
+
+| Option | Why not |
+|---|---|
+| Only forbid earlier nights | Tuesday would be stale after every mend of Monday that replays its MERGE, since the version between them was never published. |
+| Run an earlier night again if its inputs, clock and seed are the same | A backfill stays quadratic, and random values also depend on row ids, which a compaction changes. |
+| Publish Monday first, and Tuesday's replay after it | Readers would see a table without Tuesday, for good if the replay fails. |
+| Keep interim versions beside the history | Expiry, eviction, erasure and rights would each be written twice. |
+| Let the command send the clock | Anybody could then set `now()` and look past a view that hides rows by the time. The coordinator takes it from the record of the user's own step, so she can at most go back to a time at which she ran a night. |
+| Treat late rows as coming after the whole night | A night that deletes old rows of its source would never notice a late delivery. |
+
+**Wrong guess: only the versions before a replayed edit are needed.** If Tuesday replaces the table, the mend publishes nothing under that name, but Tuesday's job may have read Monday's version. Three older tests showed that.
+The history then gets the interim version, and the present one again after it.
 
 ## Options
 These were reasoned, and not built.
@@ -23,7 +48,7 @@ These were reasoned, and not built.
 | Option | Why not |
 |---|---|
 | RESTORE each table to the night's start | It needs history also for a first load, takes others' rows out, and rewrites subpartitions that the night never touched. |
-| Keep every intermediate version of a transaction | Running its steps again costs less than holding their files for 35 days. |
+| Keep every intermediate version of a transaction | Within one night, running its steps again costs less than holding their files. |
 | Carry others' writes only as rows | A mend would rewrite what it can keep by reference. |
 | Treat others' edits as if they had come before the night | Their UPDATE saw the night's rows, and nobody knows what it would have done without them. |
 | Let a new run adopt an earlier run's jobs | They may have read [a source that has since been corrected](bugs/night-mend-adopts-running-job-of-old-source.md). |
@@ -68,11 +93,9 @@ They gave wrong rows with [a former view](bugs/night-former-view-hides-its-input
 The fuzzers should learn those shapes, above all views that are older than the night. Clones, truncates, constraints and swaps were right.
 A first fix ran a CASCADE again after any corrected view, and made a series with a work schema fail.
 
-These end as `failed`, where they should be mended or stale. None of them gave the exit code 0.
-- The new name in a RENAME is corrected (40001).
-- A table is added to a schema that the night then renames, or gets another name in one that it drops (40001).
+These end as `failed`, where they should be mended or stale. Neither gave the exit code 0.
+- A table gets another name in a schema that the night drops (40001).
 - A series makes a table and a view of it, drops both by CASCADE, and has the view corrected (42703).
-- A temporary table is renamed, and then read under its new name by a corrected job (42P01).
 
 Stale without need: any mend of a table before its DROP and UNDROP. Rows that others append to a source which the night alters are kept, but are no input of its earlier readers.
 
@@ -101,5 +124,7 @@ That night ran at 0.45 of the direct rate, and at 0.6 without the 17 s before it
 - What a removed statement wrote stays, unless a new one writes the same table. That falls short of the invariant on purpose: a wrong `--param` or search path must not empty another table.
 - The steps of a batch run one after another, on one connection.
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.
-- A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again.
+- A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again, as the command then asks.
+- The seed gives a row the same random values only while it has the same row id, so not once its table has been compacted or mended.
+- No interim version is kept if the branch has others' later rows in a subpartition that it has not put back, or if the columns change after it. A mend of the next night may then be stale.
 - A REPLACE SUBPARTITION that is replayed on a branch reports no count of rows.

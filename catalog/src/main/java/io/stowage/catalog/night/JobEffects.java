@@ -39,13 +39,19 @@ record JobEffects(
    *
    * @param extent by the change alone, whatever statement has made it, or NONE in a COMMIT
    * @param moves whether an object that exists already gets or loses the name
+   * @param restored as in {@link NameWrite}
    */
   record ComingChange(
       String publishedState,
       WriteExtent extent,
       TouchedUnits units,
       ByteString definition,
-      boolean moves) {}
+      boolean moves,
+      String restored) {
+    ComingChange restoring(String state) {
+      return new ComingChange(publishedState, extent, units, definition, moves, state);
+    }
+  }
 
   /**
    * Returns the step's result, with that of its earlier jobs in the transaction.
@@ -203,7 +209,8 @@ record JobEffects(
           default -> units;
         },
         Optional.empty(),
-        change.map(ComingChange::definition).orElse(ByteString.EMPTY));
+        change.map(ComingChange::definition).orElse(ByteString.EMPTY),
+        change.map(ComingChange::restored).orElse(""));
   }
 
   private WriteExtent extentOf(Optional<ComingChange> change, boolean isRead) {

@@ -86,12 +86,7 @@ public record NightCallProcessor(
                           step ->
                               store.put(
                                   put.step().night(),
-                                  new NightStep(
-                                      step.id(),
-                                      step.plan(),
-                                      step.progress(),
-                                      put.inputs(),
-                                      step.result()))));
+                                  step.with(put.inputs().at(Optional.empty())))));
       case NightCall.ReportRun report -> {
         Night night = running(report.run(), now);
         report.endings().forEach(ending -> end(new StepId(night.id(), ending.step()), ending, now));
@@ -101,6 +96,8 @@ public record NightCallProcessor(
         }
       }
       case NightCall.Rewind rewind -> branch(rewind.name(), scope).rewind(rewind);
+      case NightCall.ShowVersion show -> new BranchVersions(branch(show.name(), scope)).show(show);
+      case NightCall.KeepVersion(String name) -> new BranchVersions(branch(name, scope)).keep(name);
       case NightCall.Carry carry -> {
         return branch(carry.name(), scope).carry(carry);
       }
@@ -268,6 +265,18 @@ public record NightCallProcessor(
           Suppliers.ofInstance(
               new NightReply.Verdict(
                   mayKnow(can.name()) && branch(can.name(), SessionScope.NONE).canRewind(can)));
+      case NightCall.MayRead(String name) ->
+          Suppliers.ofInstance(
+              new NightReply.Verdict(
+                  mayKnow(name)
+                      && (!published().has(name)
+                          || ObjectNames.isSchema(name)
+                          || access().mayRead(user, published().keyOf(name)))));
+      case NightCall.CanShow can ->
+          Suppliers.ofInstance(
+              new NightReply.Verdict(
+                  mayKnow(can.name())
+                      && new BranchVersions(branch(can.name(), SessionScope.NONE)).canShow(can)));
       case NightCall.CanCarry can ->
           Suppliers.ofInstance(
               new NightReply.Verdict(
@@ -310,18 +319,7 @@ public record NightCallProcessor(
     return new NightReply.NameTimeline(
         name,
         state,
-        timelines().read(name, since).stream()
-            .map(
-                it ->
-                    new NameWrite(
-                        it.at(),
-                        it.author(),
-                        it.states(),
-                        it.extent(),
-                        it.units(),
-                        it.original(),
-                        ByteString.EMPTY))
-            .toList());
+        timelines().read(name, since).stream().map(it -> it.replacing(ByteString.EMPTY)).toList());
   }
 
   /** Whether the user may use the object, or if there is none, has had a night write the name. */

@@ -14,9 +14,11 @@ import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.catalog.nightrecord.StepLabel;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.catalog.nightrecord.TouchedUnits;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.PrivateCopyEditor;
+import io.stowage.catalog.schema.ReceiptWriter;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.VersionSplicer;
@@ -82,6 +84,11 @@ public final class NightRecorder {
                 old.state().equals(NightStep.RUNNING) ? old.startedAt() : now.millis(),
                 0,
                 old.inDoubt()));
+    Optional<StepMoment> moment = StepMoment.of(job.submission());
+    StepId id = label.get().step();
+    moment
+        .flatMap(_ -> store.step(id))
+        .ifPresent(step -> store.put(id.night(), step.with(step.inputs().at(moment))));
     return Optional.empty();
   }
 
@@ -155,6 +162,11 @@ public final class NightRecorder {
           command.objects(),
           command instanceof SchemaCommand.RenameObject
               || command instanceof SchemaCommand.UndropTable);
+      if (command instanceof SchemaCommand.RestoreTable(String name, String source, _)) {
+        changing.computeIfPresent(
+            name,
+            (_, change) -> change.restoring(new ReceiptWriter(names).restoredStateOf(source)));
+      }
     }
   }
 
@@ -198,7 +210,8 @@ public final class NightRecorder {
             : new PrivateCopyEditor(
                     workspaces.namespaceOf(job.submission()), job.submission().principal())
                 .definitionOf(name);
-    return new JobEffects.ComingChange(timelines.stateOf(name), extent, units, definition, moves);
+    return new JobEffects.ComingChange(
+        timelines.stateOf(name), extent, units, definition, moves, "");
   }
 
   /** An export belongs to its night from before it appears. */

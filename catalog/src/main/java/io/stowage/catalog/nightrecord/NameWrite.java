@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  *     it replaced
  * @param original the published states between which it was made, if a mend has carried it over
  * @param replacedDefinition of the view or schema that had the name, since no history keeps that
+ * @param restored the state to which a RESTORE has taken the table back, or else empty
  */
 public record NameWrite(
     long at,
@@ -30,7 +31,8 @@ public record NameWrite(
     WriteExtent extent,
     TouchedUnits units,
     Optional<StateChange> original,
-    ByteString replacedDefinition) {
+    ByteString replacedDefinition,
+    String restored) {
   /** The position after all writes. */
   public static final long END = Long.MAX_VALUE;
 
@@ -42,6 +44,18 @@ public record NameWrite(
 
   /** The states on both sides of a write. */
   public record StateChange(String before, String after) {}
+
+  /** Any write but a RESTORE. */
+  public NameWrite(
+      long at,
+      WriteAuthor author,
+      StateChange states,
+      WriteExtent extent,
+      TouchedUnits units,
+      Optional<StateChange> original,
+      ByteString replacedDefinition) {
+    this(at, author, states, extent, units, original, replacedDefinition, "");
+  }
 
   /** The first part of a state, which is the id of its object if it tells that. */
   public static long idIn(String state) {
@@ -81,24 +95,32 @@ public record NameWrite(
   }
 
   public NameWrite placedAt(long other) {
-    return new NameWrite(other, author, states, extent, units, original, replacedDefinition);
+    return new NameWrite(
+        other, author, states, extent, units, original, replacedDefinition, restored);
   }
 
   public NameWrite between(String before, String after) {
     return new NameWrite(
-        at, author, new StateChange(before, after), extent, units, original, replacedDefinition);
+        at,
+        author,
+        new StateChange(before, after),
+        extent,
+        units,
+        original,
+        replacedDefinition,
+        restored);
   }
 
   public NameWrite replacing(ByteString definition) {
-    return new NameWrite(at, author, states, extent, units, original, definition);
+    return new NameWrite(at, author, states, extent, units, original, definition, restored);
   }
 
   public NameWrite with(TouchedUnits other) {
-    return new NameWrite(at, author, states, extent, other, original, replacedDefinition);
+    return new NameWrite(at, author, states, extent, other, original, replacedDefinition, restored);
   }
 
   public NameWrite with(WriteAuthor other) {
-    return new NameWrite(at, other, states, extent, units, original, replacedDefinition);
+    return new NameWrite(at, other, states, extent, units, original, replacedDefinition, restored);
   }
 
   /** One write with the effect of this and the next. */
@@ -110,7 +132,8 @@ public record NameWrite(
         extentWith(next),
         units.then(next.units),
         Optional.empty(),
-        replacedDefinition);
+        replacedDefinition,
+        next.restored.isEmpty() ? restored : next.restored);
   }
 
   private WriteExtent extentWith(NameWrite next) {

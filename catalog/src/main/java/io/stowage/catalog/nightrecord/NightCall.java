@@ -54,6 +54,15 @@ public sealed interface NightCall {
    */
   record Carry(String name, List<Long> writes, boolean movesRows) implements BranchChange {}
 
+  /** Lets the branch read a table in a state that is kept. COMMIT leaves the table alone. */
+  record ShowVersion(String name, String state) implements BranchChange {}
+
+  /**
+   * Has COMMIT enter the table, as the branch's last step has left it, into the history. A later
+   * night can then be mended from there.
+   */
+  record KeepVersion(String name) implements BranchChange {}
+
   /** The user's night of this name, and her others that have run one of its files or of these. */
   record FindSeries(String name, List<Long> files) implements NightCall {}
 
@@ -81,7 +90,16 @@ public sealed interface NightCall {
   /** Whether the versions are kept that such a {@link Rewind} needs. */
   record CanRewind(String name, long position, Set<Long> units) implements NightCall {}
 
-  /** Likewise for carrying a write over a mend that has put some units back, and touched some. */
+  /** Likewise for a {@link ShowVersion}. */
+  record CanShow(String name, String state) implements NightCall {}
+
+  /** False for a table on which the user has no SELECT. */
+  record MayRead(String name) implements NightCall {}
+
+  /**
+   * Like {@link CanRewind}, for carrying a write over a mend that has put some units back, and
+   * touched some.
+   */
   record CanCarry(String name, long write, Set<Long> hidden, Set<Long> touched)
       implements NightCall {}
 }

@@ -63,14 +63,24 @@ public record NightStep(
   }
 
   /**
-   * What only the command knows of a sending.
+   * What a sending gets besides the cluster's tables.
    *
    * @param listing the external files and their versions, in a form that is the command's affair
    * @param hiddenFiles the URLs of the night's exports that its folders and globs pass over
    * @param asIs the names that the user has let it use as they are
+   * @param moment empty until a job has been admitted, and in what cluster version 8 has recorded
    */
-  public record StepInputs(ByteString listing, List<String> hiddenFiles, List<String> asIs) {
-    public static final StepInputs NONE = new StepInputs(ByteString.EMPTY, List.of(), List.of());
+  public record StepInputs(
+      ByteString listing,
+      List<String> hiddenFiles,
+      List<String> asIs,
+      Optional<StepMoment> moment) {
+    public static final StepInputs NONE =
+        new StepInputs(ByteString.EMPTY, List.of(), List.of(), Optional.empty());
+
+    public StepInputs at(Optional<StepMoment> other) {
+      return new StepInputs(listing, hiddenFiles, asIs, other);
+    }
   }
 
   /**
@@ -104,6 +114,10 @@ public record NightStep(
             it ->
                 new StepResult(
                     it.firstDoneAt, it.doneAt, it.reads, it.missing, it.writes, StepInputs.NONE)));
+  }
+
+  public NightStep with(StepInputs other) {
+    return new NightStep(id, plan, progress, other, result);
   }
 
   public NightStep with(StepProgress other) {

@@ -45,6 +45,9 @@ final class HistoryIndex {
   /** By table, in a backup, which has no entries. */
   private static final PageKey LAST_ROW_CHANGES = PageKey.section('Y').and("changed");
 
+  /** The serial numbers of the entries that are {@link InterimVersions}. */
+  private static final PageKey INTERIMS = PageKey.section('Y').and("interim");
+
   private static final PageKey ENTRIES = PageKey.section('E');
   private static final PageKey BY_NAME = PageKey.section('N');
   private static final PageKey BY_TABLE = PageKey.section('T');
@@ -135,7 +138,16 @@ final class HistoryIndex {
     count(entry, -1);
     keysOf(entry).forEach(pages::remove);
     pages.remove(ENTRIES.and(entry.serial()));
+    pages.remove(INTERIMS.and(entry.serial()));
     pages.remove(COLUMN_IDS.and(entry.tableId()).and(entry.version()));
+  }
+
+  void markInterim(HistoryEntry entry) {
+    pages.add(INTERIMS.and(entry.serial()));
+  }
+
+  boolean isInterim(HistoryEntry entry) {
+    return pages.get(INTERIMS.and(entry.serial())).isPresent();
   }
 
   void putLastRowChange(long table, HistoryEntry.RowChange change) {

@@ -213,7 +213,7 @@ public final class HistoryRetention {
   void erase(long table, LongPredicate versions) {
     index
         .newestFirst(table)
-        .filter(entry -> versions.test(entry.version()))
+        .filter(entry -> versions.test(entry.version()) || index.isInterim(entry))
         .filter(entry -> entry.ending().filter(HistoryEntry.Ending::hasRemovedData).isPresent())
         .findFirst()
         .ifPresent(last -> endThrough(table, last.serial()));

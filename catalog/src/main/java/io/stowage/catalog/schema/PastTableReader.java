@@ -237,8 +237,13 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
         return false;
       }
       long since = access.readableSince(user, key, entry.name());
-      return entry.serial() >= since
-          || entry.serial()
+      // An interim version has rows of an earlier time, so it opens only with all that is kept.
+      long serial =
+          index().isInterim(entry)
+              ? index().keptOf(entry.tableId()).findFirst().orElse(entry).serial()
+              : entry.serial();
+      return serial >= since
+          || serial
               >= oldestOpen.computeIfAbsent(
                   List.of(entry.tableId(), since), _ -> currentAt(entry.tableId(), since));
     }

@@ -11,6 +11,7 @@ import io.stowage.catalog.job.Publication;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.HistoryEntry;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.notation.PlanPrinter;
@@ -45,6 +46,15 @@ public record ReceiptWriter(Namespace names) {
     return JobReceipt.describedBy(name)
         .map(object -> stateOfObject(object) + "#" + columnsOf(object))
         .orElseGet(() -> stateOfObject(name));
+  }
+
+  /** The state that a RESTORE from a past version brings back. It is empty if none is kept. */
+  public String restoredStateOf(String source) {
+    return PastTableName.parse(source)
+        .filter(_ -> names.objects().history().recordsRestores())
+        .flatMap(new PastTableReader(names.objects(), UserIdentity.ADMIN)::entryOf)
+        .map(ReceiptWriter::stateOf)
+        .orElse("");
   }
 
   private String columnsOf(String name) {

@@ -59,6 +59,9 @@ public final class TableHistory {
   private final Set<Long> purged = new TreeSet<>();
   private final Map<Long, PendingDrop> committedDrops = new HashMap<>();
 
+  /** The transaction that the present command has committed. */
+  private Optional<Long> committed = Optional.empty();
+
   public TableHistory(
       ObjectDirectory directory,
       TableMetadataStore tables,
@@ -108,6 +111,10 @@ public final class TableHistory {
   /** See {@link SoftwareRelease#OWNED_HISTORY_VERSION}. */
   boolean followsOwners() {
     return clusterVersion.getAsInt() >= SoftwareRelease.OWNED_HISTORY_VERSION;
+  }
+
+  boolean recordsRestores() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.RECORDED_RESTORES_VERSION;
   }
 
   HistoryIndex index() {
@@ -261,6 +268,7 @@ public final class TableHistory {
     purged.forEach(pending::noteChanged);
     purged.clear();
     committedDrops.clear();
+    committed = Optional.empty();
     rewritten.clear();
     access.grants().dateNewGrants(index.total(HistoryIndex.Total.LAST_SERIAL));
   }
@@ -277,12 +285,18 @@ public final class TableHistory {
         .purgesOf(workspace)
         .filter(table -> !directory.hasKey(StorageKeys.of(0, table)))
         .forEach(purged::add);
+    committed = Optional.of(workspace);
+    interims().tablesOf(workspace).stream()
+        .map(id -> StorageKeys.of(0, id))
+        .filter(directory::hasKey)
+        .forEach(this::beforeChange);
     committedDrops.putAll(pending.dropsOf(workspace));
     committedDrops.keySet().forEach(id -> beforeChange(StorageKeys.of(0, id)));
   }
 
   void noteClosed(long workspace) {
     pending.forget(workspace);
+    interims().forget(workspace);
   }
 
   private Optional<TableState> stateOf(String key) {
@@ -342,9 +356,17 @@ public final class TableHistory {
     Optional<TableState> after = stateOf(StorageKeys.of(0, id));
     PendingDrop drop = committedDrops.get(id);
     if (after.isPresent() || drop == null) {
-      after
-          .or(() -> before)
-          .ifPresent(last -> record(id, before, after, last.attributes(), job, now));
+      List<InterimVersions.Interim> interims =
+          committed
+              .flatMap(it -> after.map(last -> interims().before(last.version().table(), it, id)))
+              .orElse(List.of());
+      if (interims.isEmpty()) {
+        after
+            .or(() -> before)
+            .ifPresent(last -> record(id, before, after, last.attributes(), job, now));
+      } else {
+        recordThrough(interims, id, before, after.orElseThrow(), job, now);
+      }
       return;
     }
     Optional<TableState> erased =
@@ -360,6 +382,44 @@ public final class TableHistory {
       record(id, before, erased, drop.attributes(), job, now);
     }
     record(id, erased.or(() -> before), Optional.empty(), drop.attributes(), job, now);
+  }
+
+  /** A table that ends as it began gets its former job again, and so keeps its state. */
+  private void recordThrough(
+      List<InterimVersions.Interim> interims,
+      long id,
+      Optional<TableState> before,
+      TableState after,
+      long job,
+      CatalogTime now) {
+    long version = after.version().table().dataVersion();
+    long lastJob =
+        index
+            .newestFirst(id)
+            .findFirst()
+            .filter(entry -> entry.version() == version)
+            .map(entry -> entry.lastRowChange().jobId())
+            .orElse(job);
+    Optional<TableState> previous = before;
+    for (InterimVersions.Interim interim :
+        lastJob == 0 ? List.<InterimVersions.Interim>of() : interims) {
+      var next =
+          new TableState(
+              interim.version(), after.goals(), after.attributes(), after.keeperOfBounds());
+      long lastSerial = index.total(HistoryIndex.Total.LAST_SERIAL);
+      record(id, previous, Optional.of(next), after.attributes(), interim.job(), now);
+      index
+          .newestFirst(id)
+          .findFirst()
+          .filter(it -> it.serial() > lastSerial)
+          .ifPresent(index::markInterim);
+      previous = Optional.of(next);
+    }
+    record(id, previous, Optional.of(after), after.attributes(), lastJob, now);
+  }
+
+  private InterimVersions interims() {
+    return new InterimVersions(tables);
   }
 
   private void record(

@@ -18,8 +18,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -107,6 +109,10 @@ public final class RunJobFilesCommand extends CliSubcommand {
     return OK;
   }
 
+  private Set<String> backfilledNights() {
+    return options.days().stream().map(day -> name + "@" + day.date()).collect(Collectors.toSet());
+  }
+
   private boolean isNamed() {
     return spec.commandLine().getParseResult().hasMatchedOption("--night");
   }
@@ -140,7 +146,13 @@ public final class RunJobFilesCommand extends CliSubcommand {
     List<JobEndState> endings;
     try (ProgressLine bar = progressOption.line(spec)) {
       var run =
-          new NightRun(night, jobs, options.request(), concurrency, submitter, outputAbove(bar));
+          new NightRun(
+              night,
+              jobs,
+              options.request().among(backfilledNights()),
+              concurrency,
+              submitter,
+              outputAbove(bar));
       if (options.dryRun) {
         run.rehearse();
         return true;
@@ -178,10 +190,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
             endings.count(JobEndState.FAILED),
             endings.count(JobEndState.SKIPPED));
     if (endings.contains(JobEndState.STALE)) {
-      out()
-          .printf(
-              "%d stale, which cannot run safely. To keep jobs whose inputs have changed as they are, add --ignore-changes%n",
-              endings.count(JobEndState.STALE));
+      out().printf("%d stale, which cannot run safely%n", endings.count(JobEndState.STALE));
     }
     if (endings.contains(JobEndState.UNKNOWN)) {
       out()

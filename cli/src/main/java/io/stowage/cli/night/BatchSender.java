@@ -7,19 +7,23 @@ import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.catalog.nightrecord.StepLabel;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Takes one batch of a plan to its end: as a job under a key, or on a branch. Any thread may use
@@ -28,6 +32,9 @@ import java.util.Set;
 record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
   private static final Set<String> RACES =
       Set.of(SqlState.RERUN_OVERTAKEN.code(), SqlState.SERIALIZATION_FAILURE.code());
+
+  /** By the names that the driver gives them. */
+  private static final Map<String, String> JSON_TYPES = Map.of("json", "json", "_json", "json[]");
 
   Map<NightMember, JobGraphRunner.Result> send(NightPlan.Batch batch) {
     Map<NightMember, JobGraphRunner.Result> results = new LinkedHashMap<>();
@@ -53,7 +60,7 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
             .orElse("%s/%d.%d/%d".formatted(night.name(), night.id(), night.run(), step.id.step()));
     try {
       noteInputs(step);
-      return done(cluster.submit(plan.sendingOf(step), key, receiptOf(step)), start);
+      return done(cluster.submit(inItsMoment(step), key, receiptOf(step)), start);
     } catch (SQLException e) {
       return failure(
           e,
@@ -86,10 +93,11 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
         current = step;
         long start = System.nanoTime();
         noteInputs(step);
+        ScriptJob job = inItsMoment(step);
         branch.prepare(
-            step.job().settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
+            job.settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
         call(branch, batch.before().get(step));
-        long rows = branch.run(plan.sendingOf(step), receiptOf(step));
+        long rows = branch.run(job, receiptOf(step));
         // The tag of an ALTER TABLE has no count, and a branch has no key to look it up by.
         boolean isCounted =
             step.job().statements().stream()
@@ -136,9 +144,7 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
         }
         var rows = (NightReply.RowsToCarry) reply;
         try {
-          branch.execute(
-              "INSERT INTO %1$s SELECT * FROM %1$s FOR VERSION AS OF %2$d EXCEPT ALL SELECT * FROM %1$s FOR VERSION AS OF %3$d"
-                  .formatted(qualified(name), rows.after(), rows.before()));
+          branch.execute(insertionOf(rows, qualified(name), branch.typesOf(qualified(name))));
         } catch (SQLException e) {
           // The mend has written a row with the same key, or has given the table a CHECK.
           throw String.valueOf(e.getSQLState()).startsWith("23") ? refusal(name, rows.write()) : e;
@@ -153,6 +159,25 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
     }
   }
 
+  /** JSON has no equality, so it is compared as its text. */
+  private static String insertionOf(
+      NightReply.RowsToCarry rows, String table, Map<String, String> types) {
+    List<String> compared = new ArrayList<>();
+    List<String> inserted = new ArrayList<>();
+    types.forEach(
+        (name, type) -> {
+          String column = SqlIdentifiers.quote(name);
+          String json = JSON_TYPES.get(type);
+          compared.add(json == null ? column : column + "::text AS " + column);
+          inserted.add(json == null ? column : column + "::" + json);
+        });
+    String version =
+        "SELECT %s FROM %s FOR VERSION AS OF ".formatted(String.join(", ", compared), table);
+    return "INSERT INTO %s SELECT %s FROM (%s%d EXCEPT ALL %s%d) added"
+        .formatted(
+            table, String.join(", ", inserted), version, rows.after(), version, rows.before());
+  }
+
   private static String qualified(String table) {
     return SqlIdentifiers.quote(ObjectNames.schemaOf(table))
         + "."
@@ -163,6 +188,20 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
     plan.decisions().refusals.add(new MendDecisions.Position(name, write));
     return new SQLException(
         "a later write to %s cannot be kept".formatted(name), SqlState.RERUN_OVERTAKEN.code());
+  }
+
+  /** The job, with the clock that it had before, or else that of the job which it corrects. */
+  private ScriptJob inItsMoment(NightMember step) {
+    ScriptJob job = plan.sendingOf(step);
+    return Stream.concat(Stream.of(step), plan.steps().correctedBy(step).stream())
+        .filter(it -> it.isDone() && !plan.decisions().resumed.contains(it))
+        .findFirst()
+        .map(
+            first ->
+                "SET %s = '%d/%d'"
+                    .formatted(StepMoment.REPEAT_SETTING, first.id.night(), first.id.step()))
+        .map(setting -> job.under(StatementParser.parseOne(setting)))
+        .orElse(job);
   }
 
   private void noteInputs(NightMember step) {

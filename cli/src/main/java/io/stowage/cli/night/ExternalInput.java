@@ -103,12 +103,30 @@ record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<
    * @param url that of a file as it was listed, or the last name of the table after {@code
    *     iceberg:}
    * @param realUrl the same without links
+   * @param table present for an Iceberg table
    * @param contents as in {@link NightListing#FILE}
    */
-  record ListedFile(String url, String realUrl, String version, String contents) {}
+  record ListedFile(
+      String url,
+      String realUrl,
+      String version,
+      String contents,
+      Optional<IcebergTableReference> table) {
+    ListedFile at(String other) {
+      return new ListedFile(other, other, version, contents, table);
+    }
+  }
+
+  /** Nothing tells whether a table of PostgreSQL has the rows that it had. */
+  boolean isComparable() {
+    return !tokensOf(call).getFirst().value().equals(ExternalTableName.READ_POSTGRES);
+  }
 
   /** Has the cluster list it. What cannot be read has no files. */
   List<ListedFile> list(Connection connection) throws SQLException {
+    if (!isComparable()) {
+      return List.of();
+    }
     try (Statement statement = connection.createStatement()) {
       statement.setEscapeProcessing(false);
       statement.execute("RESET ALL; RESET ROLE");
@@ -142,11 +160,15 @@ record ExternalInput(String call, Optional<IcebergTableReference> iceberg, List<
               .toList();
       return Optional.of(
           new ListedFile(
-              parts.get(0), parts.get(1), parts.get(2), parts.size() > 3 ? parts.get(3) : ""));
+              parts.get(0),
+              parts.get(1),
+              parts.get(2),
+              parts.size() > 3 ? parts.get(3) : "",
+              Optional.empty()));
     }
     return iceberg
         .filter(_ -> line.startsWith(ExternalTable.FINGERPRINT))
         .map(table -> JobReceipt.OUTSIDE + IcebergIdentities.lastNameOf(table))
-        .map(name -> new ListedFile(name, name, line, ""));
+        .map(name -> new ListedFile(name, name, line, "", iceberg));
   }
 }

@@ -10,9 +10,9 @@ import io.stowage.coordinator.external.NightListing;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
@@ -20,7 +20,7 @@ import java.util.TreeMap;
  *
  * @param files by the hash of each one's {@linkplain NightListing#placeOf place}
  */
-record InputListing(SortedMap<Long, FileVersion> files) {
+record InputListing(NavigableMap<Long, FileVersion> files) {
   private static final int BYTES_PER_FILE = 3 * Long.BYTES + 1;
 
   /** No file is of this kind. It stands before the texts of views, which end the bytes. */
@@ -34,7 +34,7 @@ record InputListing(SortedMap<Long, FileVersion> files) {
   }
 
   static InputListing of(Collection<ExternalInput.ListedFile> listed) {
-    SortedMap<Long, FileVersion> files = new TreeMap<>();
+    NavigableMap<Long, FileVersion> files = new TreeMap<>();
     for (ExternalInput.ListedFile file : Set.copyOf(listed)) {
       files.merge(
           placeOf(file.url()),
@@ -52,7 +52,7 @@ record InputListing(SortedMap<Long, FileVersion> files) {
   }
 
   static InputListing parse(ByteString bytes) {
-    SortedMap<Long, FileVersion> files = new TreeMap<>();
+    NavigableMap<Long, FileVersion> files = new TreeMap<>();
     for (ByteBuffer in = bytes.substring(0, endOfFiles(bytes)).asReadOnlyByteBuffer();
         in.hasRemaining(); ) {
       files.put(in.getLong(), new FileVersion(in.getLong(), in.get(), in.getLong()));
@@ -101,6 +101,16 @@ record InputListing(SortedMap<Long, FileVersion> files) {
         .filter(both -> both.leftValue().kind == both.rightValue().kind)
         .findAny()
         .map(_ -> "its files may have changed, though their sizes and times have not");
+  }
+
+  /** The places that both have, with files that may differ. */
+  Set<Long> changedSince(InputListing then) {
+    return Maps.filterValues(
+            Maps.difference(files, then.files).entriesDiffering(),
+            both ->
+                both.leftValue().version != both.rightValue().version
+                    || both.leftValue().kind == both.rightValue().kind)
+        .keySet();
   }
 
   static long hashOf(CharSequence text) {

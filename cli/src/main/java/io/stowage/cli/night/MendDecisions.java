@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import io.stowage.catalog.nightrecord.StepId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -32,20 +33,41 @@ final class MendDecisions {
 
   final List<Obstacle> obstacles = new ArrayList<>();
 
-  /** These two outlast a try. */
+  /** This and all below it outlast a try. */
   final Map<NightMember, Optional<String>> heldBack = new HashMap<>();
 
   final SetMultimap<NightMember, String> asIs = HashMultimap.create();
 
+  /** Others' writes that count as inputs, and so come before the night's edits of their table. */
+  final Set<Position> lateRows = new HashSet<>();
+
+  /** The COPYs that keep their rows, and add those of the files that their ledgers lack. */
+  final Set<NightMember> resumed = new HashSet<>();
+
+  /** The steps that this command has run already. */
+  final Set<StepId> done;
+
+  /** See {@link RerunRequest#backfilled}. */
+  final Set<String> backfilled;
+
   /** The carries that the catalog has refused. After one, all units of the name are put back. */
   final Multiset<Position> refusals;
 
-  MendDecisions(Multiset<Position> refusals) {
+  MendDecisions(Multiset<Position> refusals, Set<StepId> done, Set<String> backfilled) {
     this.refusals = refusals;
+    this.done = done;
+    this.backfilled = backfilled;
   }
 
   boolean runs(NightMember step) {
     return running.containsKey(step);
+  }
+
+  /** Whether it is replayed from the record, and this command does not run its night as well. */
+  boolean needsFormerInputs(NightMember step, NightSeries series) {
+    return step.own.isEmpty()
+        && (step.id.night() == series.own().id()
+            || !backfilled.contains(series.nameOf(step.id.night())));
   }
 
   NightMember rootOf(NightMember step) {

@@ -12,6 +12,7 @@ import io.stowage.model.schema.ObjectNames;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,6 +41,9 @@ final class MendPlanner {
   /** The running steps whose names the files do not tell. */
   private final Set<NightMember> borrowed = new HashSet<>();
 
+  /** For each step that is stale, the first thing that was in its way. */
+  private final Map<NightMember, MendDecisions.Obstacle> hindrances = new LinkedHashMap<>();
+
   MendPlanner(
       NightSteps steps,
       RerunRequest request,
@@ -56,6 +60,31 @@ final class MendPlanner {
 
   /** Fills the decisions, and returns how the names that running steps use are to be replayed. */
   List<NameReplay> plan() {
+    var advice = new StaleAdvice(request, this::trial, Set.copyOf(decisions.heldBack.keySet()));
+    decide();
+    hindrances.forEach(
+        (root, obstacle) ->
+            decisions.heldBack.computeIfPresent(
+                root, (_, reason) -> reason.map(it -> it + advice.on(root, obstacle))));
+    return timelines.values().stream()
+        .filter(it -> it.users.stream().anyMatch(decisions::runs))
+        .map(this::replayOf)
+        .toList();
+  }
+
+  /** What another command would decide. */
+  private MendDecisions trial(RerunRequest other, Set<NightMember> heldBack) {
+    var tried = new MendDecisions(decisions.refusals, decisions.done, other.backfilled());
+    heldBack.forEach(step -> tried.heldBack.put(step, Optional.empty()));
+    Set<NightMember> named = new HashSet<>(forced);
+    steps.members().stream()
+        .filter(step -> other.forced().contains(step.job().origin()))
+        .forEach(named::add);
+    new MendPlanner(steps, other, named, tried, outside.under(tried)).decide();
+    return tried;
+  }
+
+  private void decide() {
     for (NightMember step : steps.members()) {
       if (step.recorded.filter(it -> it.progress().inDoubt()).isPresent()
           && !forced.contains(step)) {
@@ -74,10 +103,6 @@ final class MendPlanner {
     while (!tryToPlan()) {
       decisions.startOver();
     }
-    return timelines.values().stream()
-        .filter(it -> it.users.stream().anyMatch(decisions::runs))
-        .map(this::replayOf)
-        .toList();
   }
 
   private boolean tryToPlan() {
@@ -88,8 +113,12 @@ final class MendPlanner {
       size = decisions.size();
       decisions.obstacles.clear();
       findChanges();
+      if (rearranges()) {
+        return false;
+      }
       timelines.values().forEach(timeline -> replayOf(timeline).require());
-      List.copyOf(decisions.running.keySet()).forEach(outside::require);
+      List.copyOf(decisions.running.keySet())
+          .forEach(step -> outside.require(step, forced.contains(step)));
       if (noteReadersOfFormerViews()
           || borrowed.addAll(
               decisions.running.keySet().stream()
@@ -101,6 +130,7 @@ final class MendPlanner {
     }
     var renamed = new RenamedTables(steps, timelines, decisions);
     renamed.requireCorrectionsUndone();
+    renamed.requireNoNewMembers();
     if (request.followsChanges()) {
       renamed.requireInputsUnchanged();
     }
@@ -109,6 +139,20 @@ final class MendPlanner {
     }
     decisions.obstacles.forEach(this::holdBack);
     return decisions.obstacles.isEmpty();
+  }
+
+  /** Says whether it has decided something for which the timelines must be arranged anew. */
+  private boolean rearranges() {
+    boolean isSo = false;
+    for (WantedTimeline timeline : timelines.values()) {
+      isSo |= request.followsChanges() && new RestoredWrites(steps, decisions, timeline).require();
+      isSo |= new LateRows(timeline, decisions).require(request.followsChanges());
+    }
+    return isSo
+        || decisions.resumed.addAll(
+            decisions.running.keySet().stream()
+                .filter(step -> !decisions.asIs.containsKey(step) && outside.mustResume(step))
+                .toList());
   }
 
   /** Says whether there are new ones. The record tells what a step that is done has read. */
@@ -215,6 +259,9 @@ final class MendPlanner {
     if (forced.contains(step)) {
       return Optional.of("--rerun names it");
     }
+    if (decisions.resumed.contains(step)) {
+      return Optional.of("it loads the files that its ledger lacks");
+    }
     if (decisions.asIs.containsKey(step)) {
       return Optional.of("somebody has changed " + Collections.min(decisions.asIs.get(step)));
     }
@@ -247,11 +294,20 @@ final class MendPlanner {
                         name ->
                             request.followsChanges()
                                 && step.refreshes(name)
-                                && timelineOf(name).isFollowedByOthers(step))
+                                && timelineOf(name).isFollowedByOthers(step)
+                                && !readsPutBackRows(step))
                     .findFirst()
                     .map("somebody has changed %s"::formatted))
         .or(() -> newDependentOf(step).map(it -> "its CASCADE follows " + it.title()))
         .or(() -> outside.changeFor(step, request.followsChanges()));
+  }
+
+  /** Its REFRESH would then take a view back behind one that somebody has made since. */
+  private boolean readsPutBackRows(NightMember step) {
+    return step.names().stream()
+        .filter(name -> !step.mayWrite().contains(name) && step.usesRowsOf(name))
+        .map(this::timelineOf)
+        .anyMatch(it -> !it.seriesUnitsFrom(it.pointOf(step)).isEmpty());
   }
 
   /** A new step by which a CASCADE may take more or less along than it has done. */
@@ -347,7 +403,7 @@ final class MendPlanner {
         .remedy()
         .filter(
             step ->
-                step.refreshes(name)
+                (step.refreshes(name) && !readsPutBackRows(step))
                     || (forced.contains(step)
                         && request.forced().stream().anyMatch(step.job()::isAtLine)))
         .filter(
@@ -367,13 +423,10 @@ final class MendPlanner {
                 .filter(_ -> root.isDone())
                 .map(it -> it.reason() + ", but ")
                 .orElse("")
-            + obstacle.why()
-            + obstacle
-                .remedy()
-                .filter(it -> it.own.isPresent())
-                .map(it -> "; to go on as things are, add --rerun " + it.job().origin())
-                .orElse("");
-    decisions.heldBack.putIfAbsent(root, Optional.of(reason));
+            + obstacle.why();
+    if (decisions.heldBack.putIfAbsent(root, Optional.of(reason)) == null) {
+      hindrances.put(root, obstacle);
+    }
   }
 
   private NameReplay replayOf(WantedTimeline timeline) {

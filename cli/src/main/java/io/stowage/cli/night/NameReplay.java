@@ -32,7 +32,16 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
     Optional<Integer> start = Optional.empty();
     for (int point = 0; point <= slots().size() && !running.isEmpty(); point++) {
       for (NightMember reader : readersAt(point, running)) {
-        if (start.isEmpty() && unitsForReader(point, reader).isEmpty()) {
+        var read = new ReplayedRead(timeline, reader, series);
+        if (read.isLost()) {
+          String detail =
+              "%s has changed since %s read it".formatted(name(), series.titleOf(reader));
+          decisions.obstacles.add(
+              new MendDecisions.Obstacle(
+                  reader, new Staleness(Staleness.Cause.GONE, name(), detail), Optional.empty()));
+        } else if (start.isEmpty()
+            && read.versionToShow().isEmpty()
+            && unitsForReader(point, reader).isEmpty()) {
           reachFromEarlier(point, reader);
         }
       }
@@ -50,7 +59,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         decisions.obstacles.add(
             new MendDecisions.Obstacle(
                 slot.step().orElseThrow(),
-                new Staleness(Staleness.Cause.EXPIRED, name()),
+                new Staleness(Staleness.Cause.UNKEPT, name(), "the night drops and undrops it"),
                 Optional.empty()));
       } else if (timeline.runs(slot)) {
         requireOwnWrite(point);
@@ -92,12 +101,19 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
           .forEach(later -> decisions.takeAlong(later, step, "it follows " + step.title()));
     } else if (slots().get(point).write().isEmpty()
         && step.result().filter(it -> it.writes().contains(name())).isPresent()
+        && !decisions.resumed.contains(step)
         && !step.overwrites(name())
         && !step.onlyDoes(name(), WriteExtent.NONE)
         && slots().subList(0, point).stream()
             .flatMap(slot -> slot.step().stream())
             .noneMatch(it -> decisions.asIs.containsEntry(it, name()))) {
-      obstruct(step, Staleness.Cause.EXPIRED, point);
+      obstruct(
+          step,
+          new Staleness(
+              Staleness.Cause.UNREPEATABLE,
+              name(),
+              "the record no longer tells its rows from others"),
+          point);
     }
   }
 
@@ -126,7 +142,28 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
       }
     }
     series.readEarlierWrites();
-    obstruct(demander, Staleness.Cause.EXPIRED, point);
+    obstruct(demander, lackOfVersion(), point);
+  }
+
+  private Staleness lackOfVersion() {
+    boolean isMended =
+        slots().stream().anyMatch(slot -> slot.write().flatMap(NameWrite::original).isPresent());
+    return new Staleness(
+        !series.mayRead(name())
+            ? Staleness.Cause.FORBIDDEN
+            : isMended ? Staleness.Cause.UNKEPT : Staleness.Cause.EXPIRED,
+        name());
+  }
+
+  /** For a write that can be neither carried nor replayed. */
+  private Staleness conflictWith(NameWrite write) {
+    long night = write.step().night();
+    if (!timeline.isOfOutsider(write)) {
+      return new Staleness(
+          Staleness.Cause.UNREPEATABLE, name(), "it is of the night " + series.nameOf(night));
+    }
+    long job = write.author().job();
+    return new Staleness(Staleness.Cause.EDITED, name(), job == 0 ? "" : "job " + job);
   }
 
   private void requireCarry(int start, int point) {
@@ -162,7 +199,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
                 new NightCall.CanCarry(name(), write.at(), Set.copyOf(hidden), touched)))) {
       NightMember demander = demanderFrom(start);
       if (!replay(slot, demander, "it follows %s in %s".formatted(demander.title(), name()))) {
-        obstruct(demander, conflicts ? Staleness.Cause.EDITED : Staleness.Cause.EXPIRED, start);
+        obstruct(demander, conflicts ? conflictWith(write) : lackOfVersion(), start);
       }
     }
   }
@@ -173,7 +210,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
   }
 
   /** The user may let the step run as things are, or the one before it that replaces the table. */
-  private void obstruct(NightMember step, Staleness.Cause cause, int point) {
+  private void obstruct(NightMember step, Staleness why, int point) {
     Stream<NightMember> replacers =
         slots().subList(0, Math.min(point + 1, slots().size())).reversed().stream()
             .filter(slot -> slot.write().filter(NameWrite::startsAfresh).isPresent())
@@ -182,7 +219,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         Stream.concat(Stream.of(step), replacers)
             .filter(it -> it.own.isPresent() && mayRunAsIs(it))
             .findFirst();
-    decisions.obstacles.add(new MendDecisions.Obstacle(step, new Staleness(cause, name()), remedy));
+    decisions.obstacles.add(new MendDecisions.Obstacle(step, why, remedy));
   }
 
   /** No append or edit is ever applied twice. */
@@ -225,7 +262,10 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
    * The units to put back for a step that only reads the name. Empty if their version is not kept.
    */
   private Optional<Set<Long>> unitsForReader(int point, NightMember reader) {
-    Set<Long> units = timeline.seriesUnitsFrom(point);
+    Set<Long> units =
+        timeline.needsFormerInputs(reader)
+            ? WantedTimeline.unitsOf(slots().stream().skip(point))
+            : timeline.seriesUnitsFrom(point);
     if (reader.usesRowsOf(name())) {
       return Optional.of(units).filter(_ -> canRewind(point, units));
     }
@@ -299,7 +339,14 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
                                     WriteExtent.NONE,
                                     WriteExtent.APPEND,
                                     WriteExtent.SUBPARTITION)));
-    Set<Long> active = WantedTimeline.unitsOf(rest.stream().filter(timeline::isActive));
+    // What others have written since is an input only of the night's own steps.
+    List<NightMember> readers =
+        runningUsers().stream().filter(it -> it.usesRowsOf(name())).toList();
+    boolean hidesAll = !readers.isEmpty() && readers.stream().allMatch(timeline::needsFormerInputs);
+    Set<Long> active =
+        WantedTimeline.unitsOf(
+            rest.stream()
+                .filter(it -> !timeline.isLate(it) && (hidesAll || timeline.isActive(it))));
     Set<Long> units =
         decisions.refusals.stream().anyMatch(it -> it.name().equals(name()))
             ? TouchedUnits.EVERYTHING
@@ -351,7 +398,8 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         .filter(
             user -> {
               int point = timeline.pointOf(user);
-              return timeline.oldestFrom(point).isPresent()
+              return timeline.isWrittenBy(user)
+                  || timeline.oldestFrom(point).isPresent()
                   || (point > 0 && slots().get(point - 1).author() == WantedTimeline.Author.UNDONE)
                   || slots().subList(0, point).stream().noneMatch(timeline::runs);
             })
@@ -376,10 +424,16 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
     boolean isOpen = false;
     boolean isChanged = false;
     boolean isRewound = false;
+    // That of the step which has made the branch's latest write, unless one was carried after it.
+    Optional<Long> lastNight = Optional.empty();
     for (int point = 0; point <= slots().size(); point++) {
       long position = timeline.positionOf(point);
       for (NightMember reader : readersAt(point, running)) {
-        if (!isChanged) {
+        Optional<String> shown = new ReplayedRead(timeline, reader, series).versionToShow();
+        if (shown.isPresent()) {
+          due.add(new NightCall.ShowVersion(name(), shown.get()));
+          isRewound = true;
+        } else if (!isChanged) {
           Set<Long> units = unitsForReader(point, reader).orElseThrow();
           if (isRewound
               || (timeline.stateAt(point).equals(timeline.present)
@@ -408,12 +462,25 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         }
         isChanged = true;
       }
+      if (isOpen
+          && isChanged
+          && (step.isPresent() || slot.write().isPresent())
+          && slot.author() != WantedTimeline.Author.UNDONE) {
+        long night =
+            step.map(it -> it.id).orElseGet(() -> slot.write().orElseThrow().step()).night();
+        if (lastNight.filter(it -> it != night).isPresent()) {
+          due.add(new NightCall.KeepVersion(name()));
+        }
+      }
       if (step.isPresent()) {
         send.accept(step.get());
+        // A ledger's COPY may never load its files again, so it counts as a night of its own.
+        lastNight = Optional.of(step.get().hasLedger() ? -1 : step.get().id.night());
       } else if (isOpen
           && slot.write().isPresent()
           && slot.author() != WantedTimeline.Author.UNDONE) {
         isChanged &= !timeline.shields(point);
+        lastNight = Optional.empty();
         addCarry(due, slot.write().get().at(), isChanged && movesRows(point, runningUsers()));
       }
     }

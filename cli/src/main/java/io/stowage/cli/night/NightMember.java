@@ -124,6 +124,12 @@ final class NightMember {
     return own.filter(it -> it.readsSystemTables).isPresent();
   }
 
+  /** Whether it is a COPY that loads only the files which its ledger lacks. */
+  boolean hasLedger() {
+    return job().statements().getFirst() instanceof SqlStatement.CopyFromFiles copy
+        && copy.ledger().isPresent();
+  }
+
   boolean refreshes(String name) {
     return !changesOf(name).isEmpty()
         && changesOf(name).stream().allMatch(StatementEffect::refreshes);

@@ -59,7 +59,7 @@ record NightPlan(
       Multiset<MendDecisions.Position> refusals,
       RetryingJobSubmitter cluster,
       int concurrency) {
-    var decisions = new MendDecisions(refusals);
+    var decisions = new MendDecisions(refusals, done, request.backfilled());
     boolean hasRecord =
         !steps.series().ownSteps().isEmpty() || steps.series().fromOwnOn().size() > 1;
     var outside = new OutsideEffects(steps, decisions, cluster);
@@ -181,9 +181,7 @@ record NightPlan(
   }
 
   String titleOf(NightMember step) {
-    return steps.isOwn(step.id)
-        ? step.title()
-        : step.title() + " of " + steps.series().nameOf(step.id.night());
+    return steps.series().titleOf(step);
   }
 
   /** The night's own steps, and those of other nights that run with them. */

@@ -54,6 +54,7 @@ public final class NightRun {
   private final Multiset<MendDecisions.Position> refusals = ConcurrentHashMultiset.create();
   private final Map<StepId, JobGraphRunner.JobEndState> endings = new LinkedHashMap<>();
   private final Set<StepId> done = new HashSet<>();
+  private final LaterReaders laterReaders = new LaterReaders();
   private final Multiset<List<?>> setbacks = HashMultiset.create();
 
   public NightRun(
@@ -113,7 +114,7 @@ public final class NightRun {
       next =
           endings.containsValue(JobGraphRunner.JobEndState.OVERTAKEN)
               ? next
-              : new RerunRequest(request.order(), request.forced(), false);
+              : request.ignoringChanges();
     }
   }
 
@@ -169,6 +170,7 @@ public final class NightRun {
             }
           }
         });
+    laterReaders.note(plan, done);
     if (endings.containsValue(JobGraphRunner.JobEndState.OVERTAKEN)) {
       reporter.report("");
       return false;
@@ -184,7 +186,7 @@ public final class NightRun {
     }
     // Only the record tells all that a new statement has written, or that a correction has undone.
     MendDecisions left =
-        plan(night, series, new RerunRequest(request.order(), List.of(), false)).decisions();
+        plan(night, series, request.ignoringChanges().forcing(List.of())).decisions();
     if (round == MOST_ROUNDS && !left.running.isEmpty()) {
       throw new StowageException(
           SqlState.SERIALIZATION_FAILURE, "the night's tables keep changing; run it again");
@@ -206,6 +208,7 @@ public final class NightRun {
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "the end of this run was not recorded: another run of the night has begun, or the cluster is out of reach");
     }
+    laterReaders.advice().ifPresent(output::say);
     reporter
         .lateness()
         .ifPresent(

@@ -70,7 +70,11 @@ final class NightSeries {
     inOrder.forEach(night -> ranks.put(night.id(), ranks.size()));
     since = fromOwnOn().stream().mapToLong(Long::longValue).min().orElseThrow();
     ownSteps = stepsOf(own.id());
-    ownSteps.stream()
+    noteStatesReadBy(ownSteps);
+  }
+
+  private void noteStatesReadBy(List<NightStep> steps) {
+    steps.stream()
         .flatMap(step -> step.result().stream())
         .forEach(result -> knownStates.addAll(result.reads().values()));
   }
@@ -96,12 +100,17 @@ final class NightSeries {
     return inOrder.stream().skip(ownRank()).map(Night::id).toList();
   }
 
+  /** In their order. */
+  List<Long> laterNights() {
+    return inOrder.stream().skip(ownRank() + 1L).map(Night::id).toList();
+  }
+
   /** Those of the night before this one. */
   List<NightStep> previousSteps() {
     return ownRank() == 0 ? List.of() : stepsOf(inOrder.get(ownRank() - 1).id());
   }
 
-  private List<NightStep> stepsOf(long night) {
+  List<NightStep> stepsOf(long night) {
     return new NightReader(cluster::call).stepsOf(night).toList();
   }
 
@@ -115,8 +124,9 @@ final class NightSeries {
     return Optional.ofNullable(otherMembers.getOrDefault(id.night(), Map.of()).get(id.step()));
   }
 
+  /** It reads none of an earlier night, whose steps never run again. */
   void readMembers(long night) {
-    if (night == own.id() || !ranks.containsKey(night) || otherMembers.containsKey(night)) {
+    if (ranks.getOrDefault(night, 0) <= ownRank() || otherMembers.containsKey(night)) {
       return;
     }
     int rank = rankOf(night).orElseThrow();
@@ -132,10 +142,9 @@ final class NightSeries {
       }
     }
     otherMembers.put(night, members);
+    noteStatesReadBy(steps);
+    timelines.values().removeIf(it -> it.state().equals(JobReceipt.UNKNOWN));
     edition++;
-    if (rank < ownRank()) {
-      readEarlierWrites();
-    }
   }
 
   NightMember recordedMember(StepId id, long order, NightStep step) {
@@ -154,6 +163,17 @@ final class NightSeries {
 
   String nameOf(long night) {
     return inOrder.get(rankOf(night).orElseThrow()).name();
+  }
+
+  String titleOf(NightMember step) {
+    return step.id.night() == own.id()
+        ? step.title()
+        : step.title() + " of " + nameOf(step.id.night());
+  }
+
+  /** Without SELECT, no version of a table is found, however long it is kept. */
+  boolean mayRead(String name) {
+    return allows(new NightCall.MayRead(name));
   }
 
   /** Lets timelines go back before this night. */

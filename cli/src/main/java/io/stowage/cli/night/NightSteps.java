@@ -1,6 +1,7 @@
 package io.stowage.cli.night;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.LinkedHashMultimap;
@@ -28,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -49,6 +51,8 @@ final class NightSteps {
   private final Map<Long, NightMember> byId = new HashMap<>();
   private final Map<Long, NightStep> absent = new HashMap<>();
   private final ListMultimap<String, NightStep> absentByFile;
+  private final Supplier<ListMultimap<String, NightMember>> absentByWrite =
+      Suppliers.memoize(this::indexAbsentSteps);
   private final Set<String> presentFiles = new HashSet<>();
 
   /** The names that the night may take from a view. */
@@ -242,6 +246,35 @@ final class NightSteps {
     return isWithdrawn(old)
         && !member.isDone()
         && member.plan.firstRun() > absentStep(old).orElseThrow().plan().lastRun();
+  }
+
+  /** The steps that are done, and whose writes a new one may take the place of, oldest first. */
+  List<NightMember> correctedBy(NightMember member) {
+    if (member.isDone()) {
+      return List.of();
+    }
+    return member.mayWrite().stream()
+        .flatMap(name -> absentByWrite.get().get(name).stream())
+        .filter(old -> mayCorrect(member, old.id))
+        .distinct()
+        .sorted(Comparator.comparingLong(NightMember::doneAt))
+        .toList();
+  }
+
+  /** Only a write that is still in its timeline counts, and not one that a mend has undone. */
+  private ListMultimap<String, NightMember> indexAbsentSteps() {
+    ListMultimap<String, NightMember> index = ArrayListMultimap.create();
+    series.read(namesOfWithdrawnSteps());
+    for (NightStep step : absent.values()) {
+      var id = new StepId(series.own().id(), step.id());
+      NightMember old = series.recordedMember(id, 0, step);
+      for (String name : isWithdrawn(id) ? old.mayWrite() : Set.<String>of()) {
+        if (series.timelineOf(name).writes().stream().anyMatch(it -> it.step().equals(id))) {
+          index.put(name, old);
+        }
+      }
+    }
+    return index;
   }
 
   /** A step that the files no longer have keeps its place after the steps that ran before it. */

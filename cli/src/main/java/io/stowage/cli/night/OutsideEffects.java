@@ -6,7 +6,6 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import com.google.common.collect.Streams;
-import com.google.protobuf.ByteString;
 import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.nightrecord.NameWrite;
@@ -14,6 +13,7 @@ import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.coordinator.external.NightListing;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -26,9 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**
@@ -50,22 +48,35 @@ final class OutsideEffects {
 
   private final NightSteps steps;
   private final MendDecisions decisions;
-  private final RetryingJobSubmitter cluster;
   private final Map<String, List<NameWrite>> writes = new TreeMap<>();
 
   /** The name in the record, by each spelling of its place. */
   private final SetMultimap<String, String> namesByPlace = HashMultimap.create();
 
-  private final Map<ExternalInput, List<ExternalInput.ListedFile>> listings =
-      new ConcurrentHashMap<>();
-  private final Map<NightMember, List<ExternalInput>> inputs = new ConcurrentHashMap<>();
+  private final StepFiles files;
+  private final IcebergNamesakes icebergTables;
   private final ListMultimap<String, NightMember> ownWriters = ArrayListMultimap.create();
   private int edition = -1;
 
   OutsideEffects(NightSteps steps, MendDecisions decisions, RetryingJobSubmitter cluster) {
+    this(
+        steps,
+        decisions,
+        new StepFiles(steps, cluster),
+        new IcebergNamesakes(cluster.icebergTables()));
+  }
+
+  private OutsideEffects(
+      NightSteps steps, MendDecisions decisions, StepFiles files, IcebergNamesakes icebergTables) {
     this.steps = steps;
     this.decisions = decisions;
-    this.cluster = cluster;
+    this.files = files;
+    this.icebergTables = icebergTables;
+  }
+
+  /** For another plan of the same night. It lists nothing again. */
+  OutsideEffects under(MendDecisions others) {
+    return new OutsideEffects(steps, others, files, icebergTables);
   }
 
   /** Reads the writes of as much of the series as has been read. */
@@ -113,12 +124,7 @@ final class OutsideEffects {
         placesOf(JobReceipt.nameOfExport(copy.url(), copy.isSingleFile()))
             .forEach(place -> names.addAll(namesByPlace.get(place)));
       } else if (statement instanceof SqlStatement.WriteToIceberg write) {
-        write
-            .write()
-            .writes()
-            .map(JobReceipt.OUTSIDE::concat)
-            .filter(writes::containsKey)
-            .ifPresent(names::add);
+        namesOf(write.table()).forEach(names::add);
       }
     }
     return names;
@@ -137,7 +143,7 @@ final class OutsideEffects {
     }
     Map<String, List<NightMember>> users = new TreeMap<>();
     for (NightMember step : decisions.running.keySet()) {
-      Set<Long> read = recordedListingOf(step).files().keySet();
+      Set<Long> read = StepFiles.recordedFor(step).files().keySet();
       Stream<String> writtenForIt =
           step.own.stream()
               .flatMap(own -> own.node().needs().stream())
@@ -145,7 +151,7 @@ final class OutsideEffects {
               .flatMap(need -> targetsOf(need).stream());
       Streams.concat(
               targetsOf(step).stream(),
-              filesOf(step).stream().flatMap(this::namesOf),
+              files.of(step).stream().flatMap(this::namesOf),
               writtenForIt,
               namesByPlace.entries().stream()
                   .filter(it -> read.contains(InputListing.hashOf(it.getKey())))
@@ -157,35 +163,20 @@ final class OutsideEffects {
         .toList();
   }
 
-  private List<ExternalInput> inputsOf(NightMember step) {
-    return inputs.computeIfAbsent(step, _ -> steps.externalInputsOf(step));
-  }
-
   /** Lists the inputs of all steps that are done, several at a time. */
   void listAhead(int concurrency) {
-    steps.members().parallelStream().filter(NightMember::isDone).forEach(this::inputsOf);
-    List<ExternalInput> all =
-        steps.members().stream()
-            .filter(
-                it -> it.result().filter(done -> !done.inputs().listing().isEmpty()).isPresent())
-            .flatMap(it -> inputsOf(it).stream())
-            .distinct()
-            .toList();
-    listings.putAll(
-        all.stream()
-            .gather(
-                Gatherers.mapConcurrent(
-                    concurrency, input -> Map.entry(input, cluster.list(input))))
-            .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+    files.listAhead(concurrency);
   }
 
-  private List<ExternalInput.ListedFile> filesOf(NightMember step) {
-    return inputsOf(step).stream()
-        .flatMap(input -> listings.computeIfAbsent(input, cluster::list).stream())
-        .toList();
+  private Stream<String> namesOf(IcebergTableReference table) {
+    return namesByPlace.get(JobReceipt.OUTSIDE + IcebergIdentities.lastNameOf(table)).stream()
+        .filter(name -> icebergTables.isSame(name, table));
   }
 
   private Stream<String> namesOf(ExternalInput.ListedFile file) {
+    if (file.table().isPresent()) {
+      return namesOf(file.table().get());
+    }
     return Stream.of(file.url(), file.realUrl())
         .map(NightListing::placeOf)
         .flatMap(place -> namesByPlace.get(place).stream())
@@ -268,7 +259,7 @@ final class OutsideEffects {
 
   /** Why a step that is done must run again, if it must. */
   Optional<String> changeFor(NightMember step, boolean followsChanges) {
-    if (inputsOf(step).isEmpty() && !step.job().writesOutside()) {
+    if (files.inputsOf(step).isEmpty() && !step.job().writesOutside()) {
       return Optional.empty();
     }
     Optional<NightMember> writer =
@@ -277,7 +268,7 @@ final class OutsideEffects {
             .filter(
                 need ->
                     need.job().writesOutside()
-                        && !inputsOf(step).isEmpty()
+                        && !files.inputsOf(step).isEmpty()
                         && (decisions.runs(need) || need.doneAt() > step.doneAt()))
             .findFirst();
     if (writer.isPresent()) {
@@ -297,12 +288,15 @@ final class OutsideEffects {
         return Optional.of("it has replaced the output of a later night");
       }
     }
-    if (!followsChanges || inputsOf(step).isEmpty()) {
+    if (!followsChanges || files.inputsOf(step).isEmpty()) {
       return Optional.empty();
     }
+    if (!files.areComparable(step) && !decisions.done.contains(step.id)) {
+      return Optional.of("it reads PostgreSQL, whose tables may have changed");
+    }
     Set<Long> unseen = new HashSet<>();
-    Set<Long> overwritten = new HashSet<>();
-    for (ExternalInput.ListedFile file : filesOf(step)) {
+    Set<Long> overwritten = new HashSet<>(step.hasLedger() ? files.goneFor(step) : Set.of());
+    for (ExternalInput.ListedFile file : files.of(step)) {
       namesOf(file)
           .flatMap(name -> lateWriteFor(name, step).stream())
           .forEach(
@@ -312,10 +306,10 @@ final class OutsideEffects {
                           : overwritten)
                       .add(InputListing.placeOf(file.url())));
     }
-    InputListing now = InputListing.of(filesOf(step));
+    InputListing now = InputListing.of(files.of(step));
     overwritten.addAll(Sets.difference(ownPlaces(), now.files().keySet()));
     return now.without(Sets.union(unseen, overwritten))
-        .changeSince(recordedListingOf(step).without(overwritten));
+        .changeSince(StepFiles.recordedFor(step).without(overwritten));
   }
 
   /**
@@ -343,24 +337,66 @@ final class OutsideEffects {
         .collect(Collectors.toSet());
   }
 
-  private static InputListing recordedListingOf(NightMember step) {
-    return InputListing.parse(
-        step.result().map(it -> it.inputs().listing()).orElse(ByteString.EMPTY));
+  /** Whether it is a COPY with a ledger that could not load all its rows again. */
+  boolean mustResume(NightMember step) {
+    return step.own.isPresent()
+        && step.isDone()
+        && step.hasLedger()
+        && !files.goneFor(step).isEmpty();
   }
 
   /** Adds to the decisions what a running step needs. */
-  void require(NightMember step) {
-    if (!decisions.asIs.containsEntry(step, Staleness.FILES)
-        && (step.isDone() || !writes.isEmpty())) {
-      requireInputs(step);
+  void require(NightMember step, boolean isForced) {
+    if (!decisions.asIs.containsEntry(step, Staleness.FILES)) {
+      if (step.isDone() || !writes.isEmpty() || !steps.correctedBy(step).isEmpty()) {
+        requireInputs(step);
+      }
+      if (!isForced) {
+        requireComparableInputs(step);
+      }
     }
     targetsOf(step).forEach(name -> requireTarget(step, name));
   }
 
+  /** Once a later night has run, a source holds that night's rows, as far as anybody can tell. */
+  private void requireComparableInputs(NightMember step) {
+    NightSeries series = steps.series();
+    if (decisions.needsFormerInputs(step, series)) {
+      if (!files.areComparable(step)
+          || files.of(step).stream().anyMatch(it -> hasChanged(it, step))) {
+        lose(step, "what %s read may have changed since".formatted(series.titleOf(step)));
+      }
+    } else if ((step.isDone() || !steps.correctedBy(step).isEmpty())
+        && !decisions.done.contains(step.id)
+        && !files.areComparable(step)) {
+      series.laterNights().stream()
+          .map(series::nameOf)
+          .filter(night -> !decisions.backfilled.contains(night))
+          .findFirst()
+          .ifPresent(
+              night ->
+                  lose(
+                      step,
+                      "its source has only its present rows, and %s has run since"
+                          .formatted(night)));
+    }
+  }
+
+  /** Whether somebody outside the series has changed a file since a step read it. */
+  private boolean hasChanged(ExternalInput.ListedFile file, NightMember step) {
+    return files.hasChanged(file, step)
+        && namesOf(file).noneMatch(name -> !JobReceipt.isExport(name) || isAsLeft(name));
+  }
+
+  private void lose(NightMember step, String detail) {
+    decisions.obstacles.add(
+        new MendDecisions.Obstacle(
+            step, new Staleness(Staleness.Cause.GONE, Staleness.FILES, detail), Optional.of(step)));
+  }
+
   private void requireInputs(NightMember step) {
-    Set<Long> lost = new HashSet<>(recordedListingOf(step).files().keySet());
-    for (ExternalInput.ListedFile file : filesOf(step)) {
-      lost.remove(InputListing.placeOf(file.url()));
+    Set<Long> lost = new HashSet<>(files.goneFor(step));
+    for (ExternalInput.ListedFile file : files.of(step)) {
       namesOf(file)
           .forEach(
               name ->
@@ -387,10 +423,11 @@ final class OutsideEffects {
                             .equals(Optional.of(LateWrite.CREATED))))
         .toList()
         .forEach(it -> lost.remove(InputListing.hashOf(it.getKey())));
-    if (!lost.isEmpty()) {
-      decisions.obstacles.add(
-          new MendDecisions.Obstacle(
-              step, new Staleness(Staleness.Cause.GONE, Staleness.FILES), Optional.of(step)));
+    if (!lost.isEmpty() && !decisions.resumed.contains(step)) {
+      lose(
+          step,
+          "%d of the files that %s read"
+              .formatted(lost.size(), step.own.isPresent() ? "it" : steps.series().titleOf(step)));
     }
   }
 
@@ -411,9 +448,11 @@ final class OutsideEffects {
     boolean replaces = replaces(step);
     boolean isSafe =
         replaces
-            ? !JobReceipt.isExport(name)
-                || isAsLeft(name)
-                || presentStateOf(name).equals(JobReceipt.ABSENT)
+            ? JobReceipt.isExport(name)
+                ? isAsLeft(name) || presentStateOf(name).equals(JobReceipt.ABSENT)
+                : step.job().statements().stream()
+                    .flatMap(it -> IcebergIdentities.targetOf(it).stream())
+                    .allMatch(icebergTables::isMissing)
             : late.stream()
                     .noneMatch(it -> it.step().equals(step.id) || steps.mayCorrect(step, it.step()))
                 || rewrite(name, step);
@@ -432,7 +471,7 @@ final class OutsideEffects {
     }
     if (!isSafe) {
       boolean mayInsist =
-          replaces
+          (replaces && JobReceipt.isExport(name))
               || step.job().statements().stream()
                   .map(StatementEffect::of)
                   .anyMatch(StatementEffect.MAY_CREATE::equals);
@@ -448,7 +487,7 @@ final class OutsideEffects {
   ScriptJob sendingOf(NightMember step) {
     return replaces(step)
             && targetsOf(step).stream().anyMatch(name -> !lateWrites(name, step).isEmpty())
-        ? step.job().replacing(SqlStatement::writesOutside)
+        ? step.job().replacing(SqlStatement.CopyToLocation.class::isInstance)
         : step.job();
   }
 
@@ -476,21 +515,31 @@ final class OutsideEffects {
   /** Lists a step's inputs just before it is sent. Any thread may call this. */
   NightStep.StepInputs inputsNow(NightMember step) {
     List<String> asIs = decisions.asIs.get(step).stream().sorted().toList();
-    Map<Boolean, List<ExternalInput.ListedFile>> files =
-        inputsOf(step).stream()
-            .flatMap(input -> cluster.list(input).stream())
+    Map<Boolean, List<ExternalInput.ListedFile>> byHiding =
+        files.listAgain(step).stream()
             .collect(
                 Collectors.partitioningBy(
-                    file ->
-                        !asIs.contains(Staleness.FILES)
-                            && namesOf(file)
-                                .anyMatch(
-                                    name ->
-                                        lateWriteFor(name, step)
-                                            .equals(Optional.of(LateWrite.CREATED)))));
+                    file -> !asIs.contains(Staleness.FILES) && isTooLate(file, step)));
+    InputListing listing = InputListing.of(byHiding.getOrDefault(false, List.of()));
+    if (decisions.resumed.contains(step)) {
+      // Their rows stay in the table, so no later run may take them for ones that it can load
+      // again.
+      StepFiles.recordedFor(step).files().forEach(listing.files()::putIfAbsent);
+    }
     return new NightStep.StepInputs(
-        InputListing.of(files.getOrDefault(false, List.of())).toBytes(steps.fileViewsOf(step)),
-        files.getOrDefault(true, List.of()).stream().map(ExternalInput.ListedFile::url).toList(),
-        asIs);
+        listing.toBytes(steps.fileViewsOf(step)),
+        byHiding.getOrDefault(true, List.of()).stream().map(ExternalInput.ListedFile::url).toList(),
+        asIs,
+        Optional.empty());
+  }
+
+  /** A replayed step also passes over what others have put into its folders since. */
+  private boolean isTooLate(ExternalInput.ListedFile file, NightMember step) {
+    List<String> names = namesOf(file).toList();
+    return names.isEmpty()
+        ? decisions.needsFormerInputs(step, steps.series())
+            && !StepFiles.recordedFor(step).files().containsKey(InputListing.placeOf(file.url()))
+        : names.stream()
+            .anyMatch(name -> lateWriteFor(name, step).equals(Optional.of(LateWrite.CREATED)));
   }
 }

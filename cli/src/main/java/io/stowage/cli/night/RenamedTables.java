@@ -41,6 +41,7 @@ record RenamedTables(
     for (WantedTimeline timeline :
         left.isEmpty() ? List.<WantedTimeline>of() : timelines.values()) {
       String name = timeline.name;
+      requireWholeRenamesUndone(timeline, left);
       timeline.users.stream()
           .filter(step -> decisions.runs(step) && timeline.isWrittenBy(step))
           .filter(step -> !step.onlyDoes(name, WriteExtent.NONE, WriteExtent.IF_MISSING))
@@ -55,6 +56,51 @@ record RenamedTables(
                                   && steps.mayCorrect(step, old.getValue().step())))
           .forEach(step -> obstruct(step, name, Optional.of(step)));
     }
+  }
+
+  /** A table cannot get its former name back and keep the one that a corrected RENAME gave it. */
+  private void requireWholeRenamesUndone(
+      WantedTimeline timeline, ListMultimap<Long, Map.Entry<String, NameWrite>> left) {
+    Optional<NightMember> corrector =
+        timeline.users.stream()
+            .filter(it -> decisions.runs(it) && !it.isDone() && timeline.isWrittenBy(it))
+            .findFirst();
+    timeline.slots.stream()
+        .filter(slot -> slot.author() == WantedTimeline.Author.UNDONE && corrector.isPresent())
+        .flatMap(slot -> slot.write().stream())
+        .filter(undone -> undone.after().isEmpty())
+        .flatMap(
+            undone ->
+                left.get(idIn(undone.before())).stream()
+                    .filter(kept -> kept.getValue().step().equals(undone.step())))
+        .forEach(kept -> obstructByRename(corrector.orElseThrow(), kept.getKey()));
+  }
+
+  /** The replay of a schema's RENAME moves only the members that it has moved before. */
+  void requireNoNewMembers() {
+    for (NightMember step : decisions.running.keySet()) {
+      for (String name : step.isDone() ? Set.<String>of() : step.mayWrite()) {
+        ObjectNames.requiredSchema(name).map(timelines::get).stream()
+            .flatMap(
+                schema ->
+                    schema.users.stream()
+                        .filter(it -> it.order > step.order && it.isDone())
+                        .filter(
+                            it ->
+                                it.changesOf(schema.name).stream()
+                                    .anyMatch(StatementEffect::renames))
+                        .filter(it -> !it.mayWrite().contains(name))
+                        .map(_ -> schema.name))
+            .filter(
+                _ -> step.changesOf(name).stream().anyMatch(it -> StatementEffect.of(it).creates()))
+            .forEach(schema -> obstructByRename(step, schema.substring(0, schema.length() - 1)));
+      }
+    }
+  }
+
+  private void obstructByRename(NightMember step, String name) {
+    var why = new Staleness(Staleness.Cause.UNREPEATABLE, name, "the night's RENAME");
+    decisions.obstacles.add(new MendDecisions.Obstacle(step, why, Optional.empty()));
   }
 
   private boolean isUndone(String name, NameWrite write) {

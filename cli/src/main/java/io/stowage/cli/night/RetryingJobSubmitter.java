@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -223,6 +225,19 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
         statement.setEscapeProcessing(false);
         statement.execute(sql);
       }
+    }
+
+    /** The names of a table's types, by the names of its columns, in their order. */
+    Map<String, String> typesOf(String table) throws SQLException {
+      Map<String, String> types = new LinkedHashMap<>();
+      try (Statement query = connection.createStatement();
+          ResultSet rows = query.executeQuery("TABLE " + table + " LIMIT 0")) {
+        ResultSetMetaData columns = rows.getMetaData();
+        for (int column = 1; column <= columns.getColumnCount(); column++) {
+          types.put(columns.getColumnLabel(column), columns.getColumnTypeName(column));
+        }
+      }
+      return types;
     }
 
     void commit() throws SQLException {

@@ -95,6 +95,12 @@ public record ScriptJob(
     return new ScriptJob(file, realPath, line, words, others, settings, key);
   }
 
+  /** The same job, with one more setting. */
+  ScriptJob under(SqlStatement setting) {
+    List<SqlStatement> all = Stream.concat(settings.stream(), Stream.of(setting)).toList();
+    return new ScriptJob(file, realPath, line, words, statements, all, key);
+  }
+
   /** The text of a file that has only this job. */
   String script() {
     return Stream.concat(settings.stream(), statements.stream())

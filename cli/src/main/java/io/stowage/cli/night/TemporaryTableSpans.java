@@ -1,6 +1,7 @@
 package io.stowage.cli.night;
 
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
@@ -28,7 +29,13 @@ final class TemporaryTableSpans {
   List<SqlStatement> sentFor(int at) {
     SqlStatement statement = statements.get(at);
     List<SqlStatement> sent = new ArrayList<>();
-    List<String> temporary = statement.changes().stream().filter(ObjectNames::isTemporary).toList();
+    boolean renamesOne =
+        statement instanceof SqlStatement.ChangeSchema(_, SchemaCommand.RenameObject rename)
+            && drops.containsKey(rename.name());
+    List<String> temporary =
+        statement.changes().stream()
+            .filter(it -> renamesOne || ObjectNames.isTemporary(it))
+            .toList();
     if (!temporary.isEmpty() && drops.isEmpty() && !isInFilesTransaction) {
       sent.add(StatementParser.parseOne("BEGIN"));
     }

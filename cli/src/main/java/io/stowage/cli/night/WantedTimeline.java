@@ -90,6 +90,16 @@ final class WantedTimeline {
             writer ->
                 slots.add(
                     new Slot(writer.order, Optional.empty(), Optional.of(writer), Author.SERIES)));
+    users.stream()
+        .filter(user -> user.own.isPresent() && user.usesRowsOf(name))
+        .findFirst()
+        .ifPresent(
+            first ->
+                slots.replaceAll(
+                    slot ->
+                        isLate(slot)
+                            ? new Slot(first.order - 2, slot.write, slot.step, slot.author)
+                            : slot));
     slots.sort(Comparator.comparingLong(Slot::order));
     Optional<NameWrite> oldest = Optional.empty();
     oldestFrom.add(oldest);
@@ -144,6 +154,12 @@ final class WantedTimeline {
                 Optional.of(write),
                 Optional.empty(),
                 Author.UNDONE);
+      } else if (steps
+          .member(write.step())
+          .filter(it -> isEarlierLoad(it, step.isPresent()))
+          .isPresent()) {
+        long before = steps.member(write.step()).orElseThrow().order - 1;
+        slot = new Slot(before, Optional.of(write), Optional.empty(), Author.SERIES);
       } else if (step.filter(it -> it.own.isPresent()).isPresent()) {
         if (write.author().asIs()) {
           last = Math.min(last, settleBefore(step.get().order));
@@ -197,6 +213,15 @@ final class WantedTimeline {
     }
   }
 
+  /** A COPY that is resumed leaves what it has loaded before, ahead of what it adds. */
+  private boolean isEarlierLoad(NightMember author, boolean isItsLatest) {
+    return author.own.isPresent()
+        && author.hasLedger()
+        && (!isItsLatest
+            || decisions.resumed.contains(author)
+            || author.result().filter(it -> !it.writes().contains(name)).isPresent());
+  }
+
   /**
    * Whether the night starts the table afresh and then reads it, so that other nights may take
    * turns.
@@ -234,7 +259,41 @@ final class WantedTimeline {
     int found =
         Collections.binarySearch(
             Lists.transform(slots, slot -> slot.order < step.order ? 0 : 2), 1);
-    return -found - 1;
+    return needsFormerInputs(step) ? beforeUnseenWrites(step, -found - 1) : -found - 1;
+  }
+
+  /** Steps back over the writes that outsiders have made since a step read the name. */
+  private int beforeUnseenWrites(NightMember step, int point) {
+    String read = step.result().orElseThrow().reads().getOrDefault(name, "");
+    int found = point;
+    for (int at = point - 1; at >= 0 && !read.isEmpty() && !isLate(slots.get(at)); at--) {
+      Optional<NameWrite> write = slots.get(at).write;
+      if (write.filter(it -> !isOfOutsider(it)).isPresent() || runs(slots.get(at))) {
+        break;
+      }
+      if (write.stream()
+          .flatMap(it -> Stream.concat(Stream.of(it.states()), it.original().stream()))
+          .anyMatch(it -> it.before().equals(read) && !it.after().equals(read))) {
+        found = at;
+      }
+    }
+    return found;
+  }
+
+  /** See {@link ReplayedRead}. */
+  boolean needsFormerInputs(NightMember step) {
+    return decisions.needsFormerInputs(step, steps.series());
+  }
+
+  boolean isOfOutsider(NameWrite write) {
+    return steps.series().rankOf(write.step().night()).isEmpty();
+  }
+
+  /** See {@link LateRows}. */
+  boolean isLate(Slot slot) {
+    return slot.write
+        .filter(it -> decisions.lateRows.contains(new MendDecisions.Position(name, it.at())))
+        .isPresent();
   }
 
   /** The steps that may correct one which has changed neither rows nor columns. */
@@ -275,6 +334,7 @@ final class WantedTimeline {
   boolean isActive(Slot slot) {
     return slot.author == Author.UNDONE
         || runs(slot)
+        || isLate(slot)
         || slot.write
             .filter(it -> decisions.reapplied.contains(new MendDecisions.Position(name, it.at())))
             .isPresent();

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.SourceObject;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.admission.MemoryAdmissionController;
@@ -87,7 +88,7 @@ record CoordinatorContext(
             statement,
             settings.user(),
             settings.resolutionOf(statement),
-            now,
+            settings.moment().map(StepMoment::clock).orElse(now),
             catalogFor(settings),
             clusterView::topology);
     return TransactionSnapshot.of(settings)

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.request;
 
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.scheduling.JobUrgency;
 import io.stowage.model.schema.NameResolution;
@@ -18,6 +19,7 @@ import java.util.stream.Collectors;
  * The user of a job, and the session settings that it runs under.
  *
  * @param resolution what the unqualified names in its text meant when it was sent
+ * @param moment the clock and the random seed, if it is a step of a night
  */
 public record JobSettings(
     UserIdentity user,
@@ -34,6 +36,7 @@ public record JobSettings(
     Optional<Duration> timeout,
     JobUrgency urgency,
     Optional<ReceiptRequest> receipt,
+    Optional<StepMoment> moment,
     String queryTag) {
   public static final String NATIVE = "native";
 
@@ -52,6 +55,7 @@ public record JobSettings(
         SqlTimeZone.UTC,
         Optional.empty(),
         JobUrgency.NORMAL,
+        Optional.empty(),
         Optional.empty(),
         "");
   }
@@ -72,6 +76,27 @@ public record JobSettings(
         timeout,
         urgency,
         receipt,
+        moment,
+        queryTag);
+  }
+
+  public JobSettings at(Optional<StepMoment> other) {
+    return new JobSettings(
+        user,
+        key,
+        planner,
+        broadcast,
+        secondLayouts,
+        transformations,
+        incremental,
+        engine,
+        scope,
+        resolution,
+        timeZone,
+        timeout,
+        urgency,
+        receipt,
+        other,
         queryTag);
   }
 
@@ -91,6 +116,7 @@ public record JobSettings(
         timeout,
         urgency,
         receipt,
+        moment,
         queryTag);
   }
 

@@ -10,6 +10,7 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.scheduling.JobPriority;
@@ -194,6 +195,7 @@ public final class JobSubmissionCodec {
                 .map(millis -> Duration.ofMillis(Long.parseLong(millis))),
             urgencyOf(submission),
             ReceiptRequest.of(submission),
+            StepMoment.of(submission),
             submission.queryTag());
     List<ParameterValue> parameters =
         ParameterValue.describedAs(
@@ -324,6 +326,7 @@ public final class JobSubmissionCodec {
       settings.put(PRIORITY, jobSettings.urgency().priority().setting());
     }
     jobSettings.urgency().deadline().ifPresent(at -> settings.put(DEADLINE, at.toString()));
+    jobSettings.moment().ifPresent(it -> settings.put(StepMoment.SETTING, it.toString()));
     if (jobSettings.receipt().isPresent()) {
       settings.put(ReceiptRequest.SETTING, jobSettings.receipt().get().toString());
       statement

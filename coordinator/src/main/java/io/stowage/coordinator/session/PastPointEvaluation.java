@@ -6,11 +6,13 @@ import io.stowage.model.type.Value;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.lexer.AsOfClause;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.ComputedPastPoints;
 import io.stowage.sql.pgtype.PgBaseType;
 import io.stowage.sql.pgtype.PgType;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +35,29 @@ record PastPointEvaluation(List<AsOfClause> clauses) {
   /** {@code evaluator} gives the only value of a query. */
   Map<String, Long> values(Function<LazilyParsedQuery, Value> evaluator) {
     return byWords(clause -> valueOf(clause, evaluator));
+  }
+
+  /**
+   * The statement without the clauses whose times are not before a moment, so that it reads those
+   * tables as they are.
+   */
+  SqlStatement withoutTimesFrom(long micros, SqlStatement statement, Map<String, Long> values) {
+    StringBuilder text = new StringBuilder(statement.text());
+    for (AsOfClause clause : clauses.reversed()) {
+      if (!clause.byVersion() && values.getOrDefault(clause.words(), 0L) >= micros) {
+        List<SqlToken> point = clause.point();
+        SqlToken start =
+            TokenCursor.of(statement.text())
+                .all()
+                .filter(token -> token.is("for") && token.start() < point.getFirst().start())
+                .toList()
+                .getLast();
+        text.delete(start.start(), point.get(point.size() - 2).end());
+      }
+    }
+    return text.length() == statement.text().length()
+        ? statement
+        : StatementParser.parseOne(text.toString());
   }
 
   /** Until its parameters have values, a statement is described by the table as it is now. */

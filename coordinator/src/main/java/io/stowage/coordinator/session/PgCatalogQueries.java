@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.request.JobSettings;
@@ -217,7 +218,11 @@ final class PgCatalogQueries implements CatalogSession {
         new BindingEnvironment(
             TableLookup.of(List.of()),
             List.of(),
-            settings.transactionStart().orElseGet(Instant::now),
+            jobSettings
+                .moment()
+                .map(StepMoment::clock)
+                .or(settings::transactionStart)
+                .orElseGet(Instant::now),
             settings.actingAs(user).currentName());
     return executor.withListing(
         jobSettings,

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
@@ -67,7 +68,10 @@ record SessionBinder(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var points = PastPointEvaluation.of(statement);
-    var resolved = resolve(statement, points.valuesToDescribe(query -> valueOf(query, List.of())));
+    var resolved =
+        resolve(
+            statement,
+            points.valuesToDescribe(query -> valueOf(query, List.of(), Optional.empty())));
     return cancellable.call(
         cancellation ->
             points.withParameterTypes(
@@ -77,10 +81,12 @@ record SessionBinder(
                         transaction.settingsInScope(), query, declared, cancellation)));
   }
 
-  Value valueOf(LazilyParsedQuery query, List<ParameterValue> parameters) {
+  Value valueOf(
+      LazilyParsedQuery query, List<ParameterValue> parameters, Optional<StepMoment> moment) {
     return cancellable.call(
         cancellation ->
-            catalogQueries.valueOf(transaction.settingsInScope(), query, parameters, cancellation));
+            catalogQueries.valueOf(
+                transaction.settingsInScope().at(moment), query, parameters, cancellation));
   }
 
   /** A statement must fail before its first part has run, since no savepoint could undo that. */

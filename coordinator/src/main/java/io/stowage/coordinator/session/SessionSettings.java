@@ -329,6 +329,7 @@ final class SessionSettings {
             JobPriority.ofSetting(get(SettingDefinition.PRIORITY)),
             SettingDefinition.instantOf(get(SettingDefinition.DEADLINE))),
         ReceiptRequest.parse(get(SettingDefinition.JOB_RECEIPT)),
+        Optional.empty(),
         get(SettingDefinition.QUERY_TAG));
   }
 

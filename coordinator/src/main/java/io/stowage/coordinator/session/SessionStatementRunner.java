@@ -51,7 +51,9 @@ final class SessionStatementRunner {
     this.parser = parser;
     this.errors = errors;
     this.stateCharge = stateCharge;
-    this.requests = new StatementRequestBuilder(binder, settings, names, transaction, outcomes);
+    this.requests =
+        new StatementRequestBuilder(
+            binder, settings, names, transaction, outcomes, new StepMoments(binder));
   }
 
   StatementReply run(

@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -61,6 +62,13 @@ record SettingDefinition(
           text ->
               Optional.of(text)
                   .filter(_ -> text.isEmpty() || ReceiptRequest.parse(text).isPresent()),
+          "what stowage run gives it");
+  static final SettingDefinition JOB_REPEATS =
+      new SettingDefinition(
+          StepMoment.REPEAT_SETTING,
+          "",
+          false,
+          text -> Optional.of(text).filter(_ -> text.matches("|\\d{1,18}/\\d{1,18}")),
           "what stowage run gives it");
   static final SettingDefinition QUERY_TAG =
       new SettingDefinition(
@@ -122,6 +130,7 @@ record SettingDefinition(
           ROLE,
           JOB_KEY,
           JOB_RECEIPT,
+          JOB_REPEATS,
           JOB_KEY_SCOPE,
           QUERY_TAG,
           PRIORITY,

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.session;
 
 import io.stowage.catalog.job.KeptReplies;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.request.KeyContext;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.TransactionSnapshot;
@@ -26,18 +27,27 @@ record StatementRequestBuilder(
     SessionSettings settings,
     SessionNameResolver names,
     TransactionBlock transaction,
-    KeyOutcomes outcomes) {
+    KeyOutcomes outcomes,
+    StepMoments moments) {
   /** Takes the key that is set, if the statement is work. */
   StatementRequest build(
       SqlStatement statement,
       List<ParameterValue> parameters,
       ParameterOrigin origin,
       Duration parsed) {
+    Optional<StepMoment> moment = moments.next(statement);
+    var points = PastPointEvaluation.of(statement);
     Map<String, Long> pastPoints =
-        new HashMap<>(
-            PastPointEvaluation.of(statement).values(query -> binder.valueOf(query, parameters)));
+        new HashMap<>(points.values(query -> binder.valueOf(query, parameters, moment)));
+    // Until a step has written, its own time stands for its turn in the night, which a mend
+    // changes.
+    SqlStatement meant =
+        moment
+            .filter(it -> it.write() <= 1 && statement instanceof SqlStatement.Planned)
+            .map(it -> points.withoutTimesFrom(it.micros(), statement, pastPoints))
+            .orElse(statement);
     transaction.snapshot().ifPresent(serial -> pastPoints.put(TransactionSnapshot.POINT, serial));
-    var resolved = resolveUnlessSkipped(statement, pastPoints);
+    var resolved = resolveUnlessSkipped(meant, pastPoints);
     if (settings.isReadOnly()) {
       ReadOnlyRule.requireAllowed(resolved.statement());
     }
@@ -64,13 +74,17 @@ record StatementRequestBuilder(
     return new StatementRequest(
         resolved
             .settings()
+            .at(moment)
             .withKey(ClientSession.isWork(statement) ? settings.takeKey() : Optional.empty()),
         resolved.statement(),
         ParameterValue.describedAs(origin.describedTypes(), parameters),
         parsed,
         settings.transactionStart(),
         transaction.isOpen() && !transaction.isImplicit()
-            ? Optional.of(Instant.now())
+            ? moment
+                .filter(_ -> moments.isRepeat())
+                .map(StepMoment::clock)
+                .or(() -> Optional.of(Instant.now()))
             : Optional.empty(),
         context,
         Optional.empty());

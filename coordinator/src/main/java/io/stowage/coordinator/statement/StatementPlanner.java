@@ -8,6 +8,7 @@ import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.catalog.nightrecord.StepLabel;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.activity.ClusterActivity;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
@@ -125,7 +126,9 @@ public final class StatementPlanner {
   public PlannedStatement plan(
       StatementRequest request, Optional<CopyInputSpool> input, JobIdentity job) {
     PlannedStatement planned =
-        RandomValuePlanner.inJob(job.token(), () -> planStatement(request, input, job));
+        RandomValuePlanner.inJob(
+            request.jobSettings().moment().map(StepMoment::toString).orElse(job.token()),
+            () -> planStatement(request, input, job));
     if (request.gathered().isPresent()) {
       return new GatheredWriteCounter(
               snapshot, settings, request.statement().writes().orElseThrow(), gathered)

@@ -1,0 +1,269 @@
+package io.stowage.acceptance.commands;
+
+import static io.stowage.acceptance.commands.CommandTestbed.assertStale;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Splitter;
+import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.Statement;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A mend runs no earlier night, and replays a later one on what that one had. */
+final class NightReplayTest {
+  private static final String ADD =
+      "MERGE INTO balance USING %s d ON true WHEN MATCHED THEN UPDATE SET total = total + k;";
+  private static final String ADD_FILE = ADD.formatted("read_csv('@/${DAY}.csv')");
+
+  @AutoClose private final CommandTestbed cluster = new CommandTestbed();
+  private NightSeriesTestbed nights;
+
+  @BeforeEach
+  void createTables(@TempDir Path folder) throws Exception {
+    nights = NightSeriesTestbed.in(cluster, folder);
+    nights.execute("CREATE TABLE balance AS SELECT 0 AS total");
+    for (int day = 1; day <= 3; day++) {
+      nights.deliver(day + ".csv", day);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"CREATE OR REPLACE", "DROP TABLE IF EXISTS delivery; CREATE"})
+  void aLaterNightReadsTheVersionThatItHadRead(String create) throws Exception {
+    for (List<Integer> dayAndAmount :
+        List.of(List.of(1, 1), List.of(2, 500), List.of(3, 7000), List.of(1, 20), List.of(1, 30))) {
+      nights.execute(
+          create + " TABLE delivery AS SELECT %d AS k".formatted(dayAndAmount.getLast()));
+      nights.run(dayAndAmount.getFirst(), ADD.formatted("delivery")).succeeded();
+    }
+    assertThat(total()).isEqualTo(7530);
+    assertThat(nights.column("TABLE delivery")).containsExactly("30");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"delivery", "read_csv('@/delivery.csv')"})
+  void theMendIsStaleIfThatIsGone(String input) throws Exception {
+    for (int day : List.of(1, 2)) {
+      deliver(day * 100);
+      nights.run(day, ADD.formatted(input)).succeeded();
+    }
+    deliver(20);
+    nights.endHistoryOf("delivery");
+
+    assertStale(nights.run(1, ADD.formatted(input)), "an input is gone .* of day2");
+    assertThat(total()).isEqualTo(300);
+  }
+
+  private void deliver(int k) throws Exception {
+    nights.deliver("delivery.csv", k);
+    nights.execute("CREATE OR REPLACE TABLE delivery AS SELECT %d AS k".formatted(k));
+  }
+
+  @Test
+  void itPassesOverFilesThatHaveComeSince() throws Exception {
+    String text = ADD.formatted("(SELECT sum(k) AS k FROM read_csv('@/day${DAY}'))");
+    for (int day : List.of(1, 2)) {
+      nights.deliver("day%d/a.csv".formatted(day), day);
+      nights.run(day, text).succeeded();
+    }
+    nights.deliver("day1/b.csv", 10);
+    nights.deliver("day2/b.csv", 200);
+
+    nights.run(1, text).succeeded();
+    assertThat(total()).isEqualTo(13);
+    nights.run(2, text).succeeded();
+    assertThat(total()).isEqualTo(213);
+  }
+
+  @Test
+  void andOverRowsThatOthersHaveAppendedToAMendedTable() throws Exception {
+    nights.execute("CREATE TABLE sales (day int, k int)");
+    String text =
+        "INSERT INTO sales SELECT ${DAY}, k FROM read_csv('@/${DAY}.csv');"
+            + ADD.formatted("(SELECT sum(k) AS k FROM sales WHERE day = ${DAY})");
+    nights.run(1, text).succeeded();
+    nights.run(2, text).succeeded();
+    nights.execute("INSERT INTO sales VALUES (2, 5000)");
+
+    for (int k : List.of(10, 100)) {
+      nights.deliver("1.csv", k);
+      nights.run(1, text).succeeded();
+      assertThat(total()).isEqualTo(k + 2);
+    }
+    assertThat(nights.column("SELECT k FROM sales")).containsExactly("100", "2", "5000");
+  }
+
+  @Test
+  void aBackfillGivesAllItsDatesTheirPresentFiles() throws Exception {
+    for (int k : List.of(1, 10)) {
+      nights.deliver("2027-01-01.csv", k);
+      nights.deliver("2027-01-02.csv", 2 * k);
+      nights.backfill(2, ADD_FILE).succeeded();
+    }
+    assertThat(total()).isEqualTo(30);
+  }
+
+  @Test
+  void theMendNamesTheNightsThatHaveReadItsOldRows() throws Exception {
+    String text = ADD_FILE + "CREATE TABLE report${DAY} AS TABLE balance";
+    for (int day = 1; day <= 3; day++) {
+      assertThat(nights.run(day, text).succeeded()).doesNotContain("Later nights");
+    }
+    nights.deliver("1.csv", 10);
+
+    assertThat(nights.run(1, text).succeeded()).contains("in this order: day2, day3\n");
+    nights.run(2, text).succeeded();
+    assertThat(nights.run(3, text).succeeded()).doesNotContain("Later nights");
+    assertThat(nights.column("TABLE report1 UNION ALL TABLE report2 UNION ALL TABLE report3"))
+        .containsExactly("10", "12", "15");
+  }
+
+  @Test
+  void aReplayHasItsFirstClockAndRandomValues() throws Exception {
+    nights.execute("CREATE TABLE stamps (day int, k int, at timestamptz, id uuid)");
+    String text =
+        """
+        BEGIN;
+        UPDATE stamps SET k = k + (SELECT k FROM read_csv('@/${DAY}.csv'));
+        INSERT INTO stamps VALUES (${DAY}, 0, now(), gen_random_uuid());
+        INSERT INTO stamps VALUES (${DAY}, 0, now(), gen_random_uuid());
+        COMMIT""";
+    String stamps = "SELECT day || ' ' || at || ' ' || id FROM stamps";
+    nights.run(1, text).succeeded();
+    nights.run(2, text).succeeded();
+    List<String> before = nights.column(stamps);
+    nights.deliver("1.csv", 10);
+
+    assertThat(nights.run(1, text).succeeded()).contains("of day2");
+    assertThat(nights.column(stamps)).isEqualTo(before);
+    assertThat(nights.column("SELECT DISTINCT id FROM stamps")).hasSize(4);
+    assertThat(nights.column("SELECT DISTINCT at FROM stamps")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " AND true"})
+  void aDeleteSparesWhatHasEndedSinceItFirstRan(String correction) throws Exception {
+    nights.execute("CREATE TABLE offers AS SELECT 1 AS k, TIMESTAMPTZ '2000-01-01' AS ends_at");
+    String text =
+        "DELETE FROM offers WHERE k > 0 AND (SELECT k FROM read_csv('@/1.csv')) > 0 AND (TABLE cut) < now()";
+    nights.execute("CREATE TABLE cut AS SELECT TIMESTAMPTZ '2999-01-01'");
+    nights.run(1, text).succeeded();
+    nights.execute("CREATE OR REPLACE TABLE cut AS SELECT now()");
+
+    assertThat(nights.run(1, text + correction).succeeded()).contains("] done offers");
+    assertThat(nights.column("SELECT k FROM offers")).containsExactly("1");
+  }
+
+  @Test
+  void theNextNightGoesOnFromWhatTheMendHasLeft() throws Exception {
+    nights.execute(
+        "CREATE TABLE dim (id uuid PRIMARY KEY, day int, k int); CREATE TABLE sales (day int, id uuid)");
+    String text =
+        """
+        INSERT INTO dim SELECT gen_random_uuid(), ${DAY}, k FROM read_csv('@/${DAY}.csv');
+        INSERT INTO sales SELECT day, id FROM dim WHERE day = ${DAY}""";
+    for (int day = 1; day <= 3; day++) {
+      nights.run(day, text).succeeded();
+    }
+    nights.deliver("1.csv", 10);
+    nights.run(1, text).succeeded();
+
+    for (int day : List.of(2, 3)) {
+      assertThat(nights.run(day, text).succeeded()).doesNotContain("of day1", "of day2");
+    }
+    assertThat(nights.column("SELECT k FROM sales LEFT JOIN dim USING (id)"))
+        .containsExactly("10", "2", "3");
+  }
+
+  @Test
+  void anExpiredVersionIsNotMadeAnewByEarlierNights() throws Exception {
+    nights.execute("CREATE TABLE prices AS SELECT 1 AS price; CREATE TABLE sales (k int)");
+    String text = "INSERT INTO sales SELECT k * price FROM read_csv('@/${DAY}.csv'), prices";
+    for (int day = 1; day <= 3; day++) {
+      nights.run(day, text).succeeded();
+    }
+    nights.execute("UPDATE prices SET price = 100");
+    nights.endHistoryOf("sales");
+
+    assertStale(nights.run(3, text), "has expired");
+    assertThat(nights.column("TABLE sales")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aBackfillRunsEachDateOnceMore() throws Exception {
+    nights.execute(
+        """
+        CREATE TABLE daily (day date, v bigint);
+        CREATE TABLE feed AS SELECT DATE '2027-01-01' + i % 8 AS day, 1 AS v FROM generate_series(1, 80) i""");
+    String text = "INSERT INTO daily SELECT DATE '${DAY}', sum(v) FROM feed WHERE day = '${DAY}'";
+    nights.backfill(8, text).succeeded();
+    nights.execute("INSERT INTO feed VALUES ('2027-01-01', 1000)");
+    nights.backfill(8, text).succeeded();
+
+    assertThat(nights.column("SELECT count(*) || ' ' || sum(v) FROM daily"))
+        .containsExactly("8 1080");
+    assertThat(nights.jobsLike("INSERT INTO daily")).isEqualTo(16);
+  }
+
+  @Test
+  void twoNightsThatShareATableWithAKeyAreMendedInTurn() throws Exception {
+    nights.execute(
+        """
+        CREATE USER bo PASSWORD 'secret'; GRANT SELECT, INSERT, DELETE ON ALL TABLES TO bo;
+        CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE a AS SELECT 10 AS k; CREATE TABLE b AS SELECT 20 AS k""");
+    for (int round = 0; round < 2; round++) {
+      nights.execute("UPDATE a SET k = k + 1; UPDATE b SET k = k + 1");
+      nights.run(1, "INSERT INTO t TABLE a").succeeded();
+      assertThat(
+              CommandTestbed.runNight(
+                  cluster.url().replace("admin", "bo"), "INSERT INTO t TABLE b", _ -> {}))
+          .allMatch(it -> it.isDone());
+    }
+    assertThat(nights.column("TABLE t")).containsExactly("12", "22");
+  }
+
+  @Test
+  void postgresIsReadAgainUnlessALaterNightHasRun() throws Exception {
+    try (var postgres = new PostgresServer(PostgresServer.requirePrograms());
+        Connection connection = postgres.connect("prepareThreshold=0");
+        Statement source = connection.createStatement()) {
+      List<String> login = Splitter.on(':').splitToList(postgres.url().getUserInfo());
+      cluster.execute(
+          "CREATE LOCATION ops 'postgresql://127.0.0.1:%d/postgres' WITH (user '%s', password '%s')"
+              .formatted(postgres.url().getPort(), login.getFirst(), login.getLast()));
+      source.execute("CREATE TABLE customers AS SELECT 'misspelt' AS segment");
+      nights.execute(
+          "CREATE TABLE dim (day int, segment text); CREATE TABLE sales (segment text, k int)");
+      String text =
+          """
+          INSERT INTO dim SELECT ${DAY}, segment FROM read_postgres('ops', 'customers');
+          INSERT INTO sales SELECT segment, k FROM read_csv('@/${DAY}.csv'), dim WHERE day = ${DAY}""";
+      String sales = "SELECT segment || ' ' || k FROM sales";
+      nights.run(1, text).succeeded();
+      source.execute("UPDATE customers SET segment = 'small'");
+      nights.run(1, text, "--ignore-changes").succeeded();
+      assertThat(nights.column(sales)).containsExactly("misspelt 1");
+      nights.run(1, text).succeeded();
+      assertThat(nights.column(sales)).containsExactly("small 1");
+
+      source.execute("UPDATE customers SET segment = 'large'");
+      nights.run(2, text).succeeded();
+      nights.deliver("1.csv", 10);
+      assertStale(nights.run(1, text), "day2 has run since");
+      assertThat(nights.column(sales)).containsExactly("large 2", "small 1");
+      nights.run(1, text, "--ignore-changes", "--rerun=sales").succeeded();
+      assertThat(nights.column(sales)).containsExactly("large 2", "small 10");
+    }
+  }
+
+  private int total() throws Exception {
+    return Integer.parseInt(nights.column("TABLE balance").getFirst());
+  }
+}

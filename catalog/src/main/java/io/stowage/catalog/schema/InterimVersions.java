@@ -1,0 +1,90 @@
+package io.stowage.catalog.schema;
+
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
+import io.stowage.catalog.paging.PageKey;
+import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableVersion;
+import io.stowage.model.table.Table;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The versions that the mend of a night passes between one night and the next. Its COMMIT enters
+ * them into the history, as versions that were current for no time.
+ *
+ * <pre>
+ * before the mend   Monday   Tuesday
+ * after it          Monday   Tuesday   Monday mended (interim)   Tuesday replayed
+ * </pre>
+ *
+ * Until then, each is kept under a serial number without an entry.
+ */
+public final class InterimVersions {
+  /** A table as a job has left it. */
+  record Interim(long job, TableVersion version) {}
+
+  /** The job and the table, by transaction, table and serial number. */
+  private static final PageKey JOBS = PageKey.section('Q').and("interim");
+
+  private final TableMetadataStore tables;
+  private final PagedSortedMap pages;
+
+  InterimVersions(TableMetadataStore tables) {
+    this.tables = tables;
+    pages = tables.historyPages();
+  }
+
+  /** Keeps a transaction's copy of a table as it is now. */
+  public static void keep(Namespace names, String name, long job) {
+    TableMetadataStore tables = names.objects().tables();
+    tables
+        .versionsOf(names.keyOf(name))
+        .current()
+        .ifPresent(
+            version -> {
+              long serial =
+                  names.objects().history().index().add(HistoryIndex.Total.LAST_SERIAL, 1);
+              var _ = tables.keptVersions().keep(serial, version, Optional.empty());
+              tables
+                  .historyPages()
+                  .put(
+                      JOBS.and(names.scope().transaction()).and(names.idOf(name)).and(serial),
+                      Bytes.concat(Longs.toByteArray(job), Longs.toByteArray(names.idOf(name))));
+            });
+  }
+
+  /** Those with the name and the columns of the version that is published, oldest first. */
+  List<Interim> before(Table published, long transaction, long id) {
+    return pages
+        .under(JOBS.and(transaction).and(id))
+        .map(
+            entry ->
+                new Interim(
+                    Longs.fromByteArray(entry.value().toByteArray()),
+                    tables.keptVersions().version(entry.key().lastNumber())))
+        .filter(
+            it ->
+                it.version.table().dataVersion() != published.dataVersion()
+                    && it.version.table().name().equals(published.name())
+                    && it.version.table().fields().equals(published.fields()))
+        .toList();
+  }
+
+  /** The ids of the tables that have any. */
+  List<Long> tablesOf(long transaction) {
+    return pages
+        .under(JOBS.and(transaction))
+        .map(entry -> Longs.fromByteArray(entry.value().substring(Long.BYTES).toByteArray()))
+        .distinct()
+        .toList();
+  }
+
+  void forget(long transaction) {
+    for (PagedSortedMap.Entry entry : pages.under(JOBS.and(transaction)).toList()) {
+      tables.keptVersions().release(entry.key().lastNumber());
+      pages.remove(entry.key());
+    }
+  }
+}

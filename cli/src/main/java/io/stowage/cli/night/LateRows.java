@@ -1,0 +1,107 @@
+package io.stowage.cli.night;
+
+import io.stowage.catalog.nightrecord.NameWrite;
+import io.stowage.catalog.nightrecord.TouchedUnits;
+import io.stowage.model.schema.WriteExtent;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Keeps the steps of a night agreed on whether somebody's write is an input. If one reads its rows,
+ * those that edit the table must find them too.
+ *
+ * <pre>
+ * as recorded   INSERT INTO out SELECT FROM t   DELETE FROM t   late rows
+ * as wanted     late rows   INSERT INTO out SELECT FROM t   DELETE FROM t
+ * </pre>
+ */
+record LateRows(WantedTimeline timeline, MendDecisions decisions) {
+  /**
+   * Adds to the decisions the writes that must move, and says whether there are any.
+   *
+   * @param followsChanges if not, a step that merely finishes the night moves none
+   */
+  boolean require(boolean followsChanges) {
+    List<NightMember> users =
+        timeline.users.stream()
+            .filter(it -> it.own.isPresent() && it.usesRowsOf(timeline.name))
+            .filter(it -> !decisions.asIs.containsEntry(it, timeline.name))
+            .toList();
+    Optional<NightMember> editor = users.stream().filter(this::edits).findFirst();
+    List<NightMember> readers =
+        users.stream()
+            .filter(it -> decisions.runs(it) && (followsChanges || it.isDone()))
+            .filter(it -> !timeline.isWrittenBy(it) && it.plan.queried().contains(timeline.name))
+            .toList();
+    if (editor.isEmpty() || readers.isEmpty()) {
+      return false;
+    }
+    int edit = timeline.pointOf(editor.get());
+    int start = timeline.pointOf(users.getFirst());
+    for (int point = edit + 1; point < timeline.slots.size(); point++) {
+      Optional<NameWrite> write =
+          timeline
+              .slots
+              .get(point)
+              .write()
+              .filter(timeline::isOfOutsider)
+              .filter(LateRows::onlyChangesRows);
+      Optional<NightMember> reader = readerOf(point, readers).filter(_ -> write.isPresent());
+      if (reader.isPresent() && commutesBack(point, start)) {
+        return decisions.lateRows.add(
+            new MendDecisions.Position(timeline.name, write.orElseThrow().at()));
+      }
+      reader
+          .filter(it -> timeline.pointOf(it) <= edit)
+          .ifPresent(
+              it ->
+                  decisions.obstacles.add(
+                      new MendDecisions.Obstacle(
+                          it,
+                          new Staleness(Staleness.Cause.EDITED, timeline.name),
+                          Optional.empty())));
+    }
+    return false;
+  }
+
+  private boolean edits(NightMember step) {
+    return timeline.isWrittenBy(step)
+        && step.plan.queried().contains(timeline.name)
+        && timeline.slots.get(timeline.pointOf(step)).write().stream()
+            .allMatch(it -> !it.redefines())
+        && !step.onlyDoes(
+            timeline.name, WriteExtent.NONE, WriteExtent.DEFINITION, WriteExtent.OBJECT);
+  }
+
+  private static boolean onlyChangesRows(NameWrite write) {
+    return !write.redefines() && !write.startsAfresh() && !write.units().all().isEmpty();
+  }
+
+  /** The first that finds some of the rows of a write. */
+  private Optional<NightMember> readerOf(int write, List<NightMember> readers) {
+    Set<Long> units = timeline.slots.get(write).units();
+    return readers.stream()
+        .filter(
+            reader -> {
+              int point = timeline.pointOf(reader);
+              return point > write
+                  || !units.stream()
+                      .allMatch(
+                          unit ->
+                              TouchedUnits.overlap(timeline.seriesUnitsFrom(point), Set.of(unit)));
+            })
+        .findFirst();
+  }
+
+  private boolean commutesBack(int point, int start) {
+    TouchedUnits late = timeline.slots.get(point).write().orElseThrow().units();
+    return timeline.slots.subList(start, point).stream()
+        .flatMap(slot -> slot.write().stream())
+        .map(NameWrite::units)
+        .noneMatch(
+            passed ->
+                TouchedUnits.overlap(passed.edited(), late.all())
+                    || TouchedUnits.overlap(passed.all(), late.edited()));
+  }
+}

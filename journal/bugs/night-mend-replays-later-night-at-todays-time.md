@@ -1,0 +1,13 @@
+# A mend replayed jobs at today's time
+
+**Found by.** A model that tested nights.
+
+**How it showed.** Tuesday's replayed DELETE removed rows that had ended since, and its time stamps moved. The mended night's own unchanged DELETE did the same.
+
+**Cause.** A step's record had neither its clock nor its random seed.
+
+**Fix.** The coordinator gives each step a `StepMoment`, and the catalog records it. A step that runs again gets it back, and a corrected one gets the clock of the step that it corrects.
+
+**Test.** `NightReplayTest.aReplayHasItsFirstClockAndRandomValues` and `aDeleteSparesWhatHasEndedSinceItFirstRan`
+
+**Cost.** About 50 bytes for each job of a night, and one read of the catalog for each job that runs again.

@@ -1,11 +1,9 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.Multimap;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * What a night must know of the cluster to tell which objects its statements mean.
@@ -21,40 +19,12 @@ public record ClusterNames(
     Multimap<String, String> viewInputs,
     Set<String> views,
     Map<String, String> textsOfFileViews) {
-  private static final String SEARCH_PATH = "search_path";
-
-  /** The path under which a job starts. */
-  String searchPathOf(ScriptJob job) {
-    String path = searchPath;
+  /** The settings under which a job starts. */
+  SessionContext contextOf(ScriptJob job) {
+    var context = new SessionContext(user, searchPath, Map.of());
     for (SqlStatement setting : job.settings()) {
-      path = searchPathAfter(setting, path);
+      context = context.after(setting);
     }
-    return path;
-  }
-
-  String searchPathAfter(SqlStatement statement, String path) {
-    return switch (statement) {
-      case SqlStatement.SetSetting set when set.name().equals(SEARCH_PATH) -> set.value();
-      case SqlStatement.ResetSetting reset
-          when reset.name().orElse(SEARCH_PATH).equals(SEARCH_PATH) ->
-          searchPath;
-      default -> path;
-    };
-  }
-
-  /** A digest of the settings that give a job's words their meaning. */
-  String contextOf(ScriptJob job) {
-    Map<String, String> values = new TreeMap<>();
-    for (SqlStatement setting : job.settings()) {
-      if (setting instanceof SqlStatement.SetSetting set) {
-        values.put(set.name(), set.value());
-      } else if (setting instanceof SqlStatement.ResetSetting reset) {
-        reset.name().ifPresentOrElse(values::remove, values::clear);
-      }
-    }
-    values.keySet().removeIf(name -> !name.equals("timezone") && !name.contains("."));
-    values.remove("timezone", "UTC");
-    return Long.toHexString(
-        InputListing.hashOf(ObjectNames.schemasOfPath(searchPathOf(job)) + " " + values));
+    return context;
   }
 }

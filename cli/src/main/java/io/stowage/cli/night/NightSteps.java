@@ -64,7 +64,8 @@ final class NightSteps {
       Function<IcebergTableReference, IcebergIdentities.Identity> icebergTables,
       FileOrder order) {
     this.series = series;
-    List<String> digests = jobs.stream().map(job -> job.words() + names.contextOf(job)).toList();
+    List<String> digests =
+        jobs.stream().map(job -> job.words() + names.contextOf(job).digestWithoutRole()).toList();
     SetMultimap<String, String> byFile = LinkedHashMultimap.create();
     IntStream.range(0, jobs.size())
         .forEach(job -> byFile.put(jobs.get(job).realPath(), digests.get(job)));

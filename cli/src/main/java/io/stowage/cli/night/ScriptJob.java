@@ -120,13 +120,6 @@ public record ScriptJob(
         .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());
   }
 
-  /** Whether it puts what it reads into a table that exists, or outside the cluster. */
-  boolean appendsOrExports() {
-    return statements.stream()
-        .map(StatementEffect::withoutExplain)
-        .anyMatch(statement -> statement.writesOutside() || statement.fills().isPresent());
-  }
-
   /** Whether something that a reader could see before this job may be gone after it. */
   boolean destroys() {
     return statements.stream().anyMatch(StatementEffect::destroys);

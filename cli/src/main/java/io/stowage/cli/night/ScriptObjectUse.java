@@ -1,8 +1,10 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import com.google.common.graph.Traverser;
 import io.stowage.model.schema.NameResolution;
 import io.stowage.model.schema.ObjectNames;
@@ -17,11 +19,13 @@ import io.stowage.sql.statement.StatementExtents;
 import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -36,7 +40,7 @@ final class ScriptObjectUse {
   /** A statement as it reads under each schema of its search path, in the path's order. */
   private record Readings(List<SqlStatement> underEachSchema) {}
 
-  private final ClusterNames cluster;
+  private final List<ScriptJob> night;
   private final IcebergIdentities icebergTables;
   private final SetMultimap<String, String> viewInputs = HashMultimap.create();
   private final SetMultimap<String, String> viewsAbove = HashMultimap.create();
@@ -50,17 +54,17 @@ final class ScriptObjectUse {
   private final List<List<Readings>> jobs = new ArrayList<>();
 
   ScriptObjectUse(List<ScriptJob> night, ClusterNames cluster, IcebergIdentities icebergTables) {
-    this.cluster = cluster;
+    this.night = night;
     this.icebergTables = icebergTables;
     cluster.viewInputs().forEach(this::link);
     expanded.addAll(cluster.views());
     cluster.textsOfFileViews().forEach(viewTexts::put);
     for (ScriptJob job : night) {
-      String path = cluster.searchPathOf(job);
+      SessionContext session = cluster.contextOf(job);
       List<Readings> statements = new ArrayList<>();
       for (SqlStatement statement : job.statements()) {
-        path = cluster.searchPathAfter(statement, path);
-        Readings readings = readings(statement, path);
+        session = session.after(statement);
+        Readings readings = readings(statement, session);
         noteViews(readings.underEachSchema());
         statements.add(readings);
       }
@@ -70,32 +74,58 @@ final class ScriptObjectUse {
 
   /** The tables and views that the job's queries read. A materialized view has rows of its own. */
   Set<String> queriedBy(int job) {
-    return closure(
-        Multimaps.filterKeys(viewInputs, expanded::contains),
-        readingsOf(job).flatMap(this::reads).toList());
+    return throughViews(readingsOf(job).flatMap(this::reads));
   }
 
   /**
    * The same, without the targets of which a statement only replaces a part or removes all rows.
    */
   Set<String> rowsUsedBy(int job) {
-    return closure(
-        Multimaps.filterKeys(viewInputs, expanded::contains),
-        readingsOf(job)
-            .flatMap(
-                statement ->
-                    switch (statement) {
-                      case SqlStatement.ReplaceSubpartition replace ->
-                          replace.newRows().stream().flatMap(this::reads);
-                      case SqlStatement.CreateTable _, SqlStatement.CreateView _ -> Stream.empty();
-                      case SqlStatement.ChangeSchema(String _, SchemaCommand.RenameObject rename) ->
-                          Stream.of(rename.name());
-                      default ->
-                          StatementExtents.of(statement) == WriteExtent.ALL_ROWS
-                              ? Stream.<String>empty()
-                              : reads(statement);
-                    })
-            .toList());
+    return throughViews(readingsOf(job).flatMap(this::rowsUsed));
+  }
+
+  private Stream<String> rowsUsed(SqlStatement statement) {
+    return switch (statement) {
+      case SqlStatement.ReplaceSubpartition replace ->
+          replace.newRows().stream().flatMap(this::reads);
+      case SqlStatement.CreateTable _, SqlStatement.CreateView _ -> Stream.empty();
+      case SqlStatement.ChangeSchema(String _, SchemaCommand.RenameObject rename) ->
+          Stream.of(rename.name());
+      default ->
+          StatementExtents.of(statement) == WriteExtent.ALL_ROWS
+              ? Stream.<String>empty()
+              : reads(statement);
+    };
+  }
+
+  private Set<String> throughViews(Stream<String> names) {
+    return closure(Multimaps.filterKeys(viewInputs, expanded::contains), names.toList());
+  }
+
+  /** All statements of the night, in the order given. */
+  List<StatementUse> statements() {
+    List<StatementUse> uses = new ArrayList<>();
+    for (int job = 0; job < jobs.size(); job++) {
+      for (Readings readings : jobs.get(job)) {
+        List<SqlStatement> all = readings.underEachSchema();
+        Map<String, ObjectChange> changes = new LinkedHashMap<>();
+        all.forEach(
+            it ->
+                changes(it).forEach(name -> changes.putIfAbsent(name, ObjectChange.of(it, name))));
+        Set<String> rowsUsed = throughViews(all.stream().flatMap(this::rowsUsed));
+        rowsUsed.removeIf(name -> changes.get(name) == ObjectChange.EMPTIES);
+        uses.add(
+            new StatementUse(
+                uses.size(),
+                job,
+                night.get(job).file(),
+                all.getFirst(),
+                throughViews(all.stream().flatMap(this::reads)),
+                rowsUsed,
+                changes));
+      }
+    }
+    return uses;
   }
 
   /** A bare {@code pg_class} may have been given a schema of the search path. */
@@ -105,27 +135,12 @@ final class ScriptObjectUse {
   }
 
   /** Nothing tells what a materialized view reads while it is dropped. */
-  boolean isFullyKnown(int job) {
-    return readingsOf(job).allMatch(StatementEffect::isKnown)
+  boolean isFullyKnown(int job, Predicate<SqlStatement> isExcused) {
+    return readingsOf(job).allMatch(isExcused.or(StatementEffect::isKnown))
         && readingsOf(job)
             .filter(it -> StatementEffect.refreshes(it) || StatementEffect.drops(it))
             .flatMap(it -> closure(otherNames, it.changes()).stream())
             .noneMatch(undropped::contains);
-  }
-
-  /** A transaction that creates a table and then reads it does not read the old rows. */
-  boolean queriesBeforeWriting(int job, String object) {
-    for (Readings readings : jobs.get(job)) {
-      List<SqlStatement> all = readings.underEachSchema();
-      if (closure(viewInputs, all.stream().flatMap(this::reads).toList()).contains(object)) {
-        return true;
-      }
-      if (changes(all.getFirst()).contains(object)
-          && StatementEffect.of(all.getFirst()).creates()) {
-        return false;
-      }
-    }
-    return false;
   }
 
   /**
@@ -171,37 +186,22 @@ final class ScriptObjectUse {
     return readingsOf(job).filter(statement -> changes(statement).contains(object)).toList();
   }
 
-  /**
-   * If the first thing that the job does to an object is to create it, the name that it then gets.
-   * That is another if the object is in a later schema of the job's search path.
-   */
-  Optional<String> createdFor(int job, String object) {
-    return jobs.get(job).stream()
-        .map(Readings::underEachSchema)
-        .filter(all -> all.stream().anyMatch(statement -> changes(statement).contains(object)))
-        .findFirst()
-        .map(List::getFirst)
-        .filter(statement -> StatementEffect.of(statement).creates())
-        .flatMap(
-            statement ->
-                changes(statement).contains(object)
-                    ? Optional.of(object)
-                    : changes(statement).stream()
-                        .filter(
-                            name ->
-                                ObjectNames.localName(name).equals(ObjectNames.localName(object)))
-                        .findFirst());
+  /** The job's statements as they read under the first schema of their search path. */
+  List<SqlStatement> firstReadingsOf(int job) {
+    return Lists.transform(jobs.get(job), readings -> readings.underEachSchema().getFirst());
   }
 
-  /** Whether a job reads an object only for want of another, which is ahead on its search path. */
-  boolean queriesInPlaceOf(int job, String object, String ahead) {
+  /**
+   * The namesakes that are ahead on the job's search path, for want of which it reads an object.
+   */
+  Set<String> queriedAheadOf(int job, String object) {
     Set<String> first =
-        closure(
-            viewInputs,
-            jobs.get(job).stream()
-                .flatMap(each -> reads(each.underEachSchema().getFirst()))
-                .toList());
-    return first.contains(ahead) && !first.contains(object);
+        closure(viewInputs, firstReadingsOf(job).stream().flatMap(this::reads).toList());
+    return first.contains(object)
+        ? Set.of()
+        : Set.copyOf(
+            Sets.filter(
+                first, name -> ObjectNames.localName(name).equals(ObjectNames.localName(object))));
   }
 
   private Stream<String> reads(SqlStatement statement) {
@@ -217,7 +217,7 @@ final class ScriptObjectUse {
     return Stream.concat(statement.reads().stream(), iceberg.stream().map(icebergTables::objectOf));
   }
 
-  private Collection<String> changes(SqlStatement statement) {
+  Collection<String> changes(SqlStatement statement) {
     return Stream.concat(
             statement.changes().stream(),
             IcebergIdentities.targetOf(statement).map(icebergTables::objectOf).stream())
@@ -299,10 +299,9 @@ final class ScriptObjectUse {
     return reached;
   }
 
-  private Readings readings(SqlStatement statement, String path) {
+  private static Readings readings(SqlStatement statement, SessionContext session) {
     List<SqlStatement> readings =
-        ObjectNames.schemasOfPath(path).stream()
-            .map(schema -> schema.equals("$user") ? cluster.user() : schema)
+        session.schemas().stream()
             .filter(schema -> !ObjectNames.isReserved(schema))
             .map(schema -> new NameResolution(Map.of(), Optional.of(schema)))
             .map(resolution -> StatementParser.resolve(statement, resolution))

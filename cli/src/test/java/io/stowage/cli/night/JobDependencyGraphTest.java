@@ -210,8 +210,16 @@ final class JobDependencyGraphTest {
         .extracting(step -> step.job().file())
         .containsExactly("1.sql", "1.sql", "0.sql");
     assertThat(steps(NO_VIEWS, path + "CREATE TABLE b AS TABLE a UNION TABLE public.a", producer))
+        .as("the user has no schema, so both names mean the new table")
         .extracting(step -> step.job().file())
-        .containsExactly("0.sql", "1.sql", "1.sql");
+        .containsExactly("1.sql", "1.sql", "0.sql");
+    assertThatThrownBy(
+            () ->
+                order(
+                    "CREATE SCHEMA ana",
+                    path + "CREATE TABLE b AS TABLE a UNION TABLE public.a",
+                    producer))
+        .hasMessageStartingWith("1.sql:1 reads ana.a, which 2.sql:1 makes later, but");
   }
 
   @Test
@@ -259,7 +267,9 @@ final class JobDependencyGraphTest {
     assertThat(steps)
         .extracting(JobWithDependencies::turn)
         .containsExactly(Set.of(), Set.of(), Set.of(0, 1), Set.of(2));
-    assertThat(steps).allMatch(step -> step.prerequisites().isEmpty());
+    assertThat(steps)
+        .extracting(JobWithDependencies::prerequisites)
+        .containsExactly(Set.of(), Set.of(0), Set.of(), Set.of());
   }
 
   @Test
@@ -354,7 +364,7 @@ final class JobDependencyGraphTest {
   void aStatementOfUnknownEffectKeepsItsPlaceAgainstAllOthers(String statement) {
     assertThat(steps(NO_VIEWS, "TRUNCATE a; TRUNCATE b", statement, "INSERT INTO c VALUES (1)"))
         .extracting(JobWithDependencies::prerequisites)
-        .containsExactly(Set.of(), Set.of(), Set.of(0, 1), Set.of(2));
+        .containsExactly(Set.of(), Set.of(0), Set.of(0, 1), Set.of(2));
     assertThatThrownBy(
             () -> order("CREATE TABLE r AS TABLE u", statement, "CREATE TABLE u (k int)"))
         .hasMessageContaining("no job can pass 1.sql:1");

@@ -210,6 +210,28 @@ def views_and_rights(schema: str) -> list[str]:
     ]
 
 
+def roles(schema: str) -> list[str]:
+    return [
+        f"CREATE ROLE {schema}_team NOLOGIN",
+        f"CREATE USER {schema}_colleague PASSWORD 'secret' IN ROLE {schema}_team",
+        f"GRANT USAGE ON SCHEMA {schema} TO {schema}_team",
+        f"ALTER DEFAULT PRIVILEGES IN SCHEMA {schema} GRANT SELECT ON TABLES TO {schema}_team",
+        *mixed_table("for_team", "PARTITIONED BY HASH (k)"),
+        *mixed_table("of_team", "PARTITIONED BY HASH (k)"),
+        f"ALTER TABLE of_team OWNER TO {schema}_team",
+    ]
+
+
+def night(schema: str) -> str:
+    """A job file. It is run for the days 1 and 2, as the nights `SCHEMA-1` and `SCHEMA-2`."""
+    return f"""
+        CREATE TABLE IF NOT EXISTS {schema}.nightly (id INTEGER, k INTEGER) PARTITIONED BY HASH (k) SUBPARTITIONED BY (k);
+        INSERT INTO {schema}.nightly SELECT id + 100 * ${{DAY}}, ${{DAY}} FROM {schema}.two_keys;
+        DELETE FROM {schema}.nightly WHERE k = ${{DAY}} AND id % 10 = 0;
+        CREATE OR REPLACE TABLE {schema}.nightly_totals AS SELECT min(id) AS id, k FROM {schema}.nightly GROUP BY k;
+        """
+
+
 def schema_contents(schema: str) -> list[str]:
     return [
         f"CREATE SCHEMA {schema}",
@@ -224,6 +246,7 @@ def schema_contents(schema: str) -> list[str]:
         *history(),
         *constraints_and_routines(),
         *views_and_rights(schema),
+        *roles(schema),
         "RESET search_path",
     ]
 
@@ -265,6 +288,9 @@ LISTINGS = [
     "SELECT name, url, readers, writers FROM system.locations",
     "SELECT job_key, user_name, state FROM system.jobs WHERE job_key LIKE '%-key'",
     "SELECT rolname, rolconnlimit FROM pg_roles WHERE rolname LIKE '%writer'",
+    "SELECT roleid::regrole::text, member::regrole::text FROM pg_auth_members",
+    "SELECT id, user_name, action, object_name, detail FROM system.audit WHERE action IN ('rights', 'write') AND object_name LIKE '%team'",
+    "SELECT name, user_name, state FROM system.nights",
 ]
 
 
@@ -302,6 +328,9 @@ def queries(schema: str) -> list[tuple[str, str]]:
         (reader, f"SELECT id FROM {schema}_shown"),
         (reader, f"SELECT id FROM {schema}_owned"),
         (reader, f"DELETE FROM {schema}.renamed"),
+        (f"{schema}_colleague", f"SELECT id FROM {schema}.for_team"),
+        (f"{schema}_colleague", f"SELECT id FROM {schema}.of_team"),
+        (f"{schema}_colleague", f"SELECT id FROM {schema}.hashed"),
         (writer, f"SELECT id FROM {schema}.edited"),
         (writer, f"SELECT id FROM {schema}_owned"),
         (writer, f"SELECT id FROM {schema}.hashed"),

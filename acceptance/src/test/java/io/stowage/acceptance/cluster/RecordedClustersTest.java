@@ -16,6 +16,7 @@ import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -40,7 +41,7 @@ final class RecordedClustersTest {
       List.of("early.hash_narrow", "late.hash_whole", "early.hash_wide", "late.range_narrow");
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6, 7})
+  @ValueSource(ints = {4, 5, 6, 7, 8})
   void aStoppedClusterOpensWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
         new MultiProcessTestCluster(
@@ -59,6 +60,9 @@ final class RecordedClustersTest {
         loadUnderOldKey(cluster, version);
         check.each(NUMERIC_KEYS, table -> meetNewNumericKeys(check, table));
         useKeysAndMaterializedViews(check, version);
+        if (version >= 8) {
+          useRolesAndNights(cluster, check);
+        }
         for (String schema : schemasWithHistory(version)) {
           check.execute("UNDROP TABLE %s.dropped".formatted(schema));
           check.expectAlike("TABLE " + schema + ".dropped", "TABLE " + schema + ".undropped");
@@ -77,7 +81,7 @@ final class RecordedClustersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {4, 5, 6, 7})
+  @ValueSource(ints = {4, 5, 6, 7, 8})
   void aBackupRestoresWholeAndTakesWrites(int version) throws IOException {
     try (var cluster =
         new MultiProcessTestCluster(
@@ -111,6 +115,22 @@ final class RecordedClustersTest {
     check.execute("CREATE TABLE meant AS SELECT * FROM late.documents");
     check.execute("ALTER TABLE meant ALTER doc TYPE jsonb USING doc::jsonb");
     check.expectNumber("SELECT count(*) FROM meant WHERE doc = '{\"b\":[1.5,null],\"a\":1}'", 1);
+  }
+
+  /** The night's file has moved with the cluster, so it may be stale, but must not run twice. */
+  private static void useRolesAndNights(
+      MultiProcessTestCluster cluster, RecordedAnswerCheck check) {
+    for (String schema : List.of("early", "late")) {
+      check.execute("CREATE TABLE %s.made_since (id INTEGER)".formatted(schema));
+      check.expectNumber(
+          "SELECT has_table_privilege('%s_colleague', '%1$s.made_since', 'SELECT')::integer"
+              .formatted(schema),
+          1);
+      Path jobs = cluster.folder().resolve(schema + ".sql");
+      var again = cluster.stowage("run", "--night", schema + "-1", "--param", "DAY=1", jobs);
+      assertThat(again.out() + again.err()).containsAnyOf("done in an earlier run", "stale");
+      check.expectNumber("SELECT count(*) FROM %s.nightly".formatted(schema), 88);
+    }
   }
 
   /** History, keys and materialized views came together. */

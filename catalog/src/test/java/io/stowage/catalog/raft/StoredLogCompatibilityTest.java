@@ -65,7 +65,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class StoredLogCompatibilityTest {
   private static final CatalogRaftGroup GROUP =
       new CatalogRaftGroup(new UUID(0, 1), List.of(NodeAddress.loopback(1)), 0);
-  private static final int LAST_RELEASED_VERSION = 7;
+  private static final int LAST_RELEASED_VERSION = 8;
   private static final long NOW = 1_800_000_000_000L;
   private static final ScramVerifier PASSWORD = new ScramVerifier(4096, "salt", "stored", "server");
   private static final Layout HASHED =

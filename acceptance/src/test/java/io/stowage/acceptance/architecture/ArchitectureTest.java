@@ -2,8 +2,12 @@ package io.stowage.acceptance.architecture;
 
 import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaAccess.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.type;
+import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.name;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.conditions.ArchConditions.be;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
@@ -17,6 +21,8 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.junit.AnalyzeClasses;
 import com.tngtech.archunit.junit.ArchTest;
 import com.tngtech.archunit.lang.ArchRule;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.catalog.time.Expiry;
 import java.io.IOException;
 import java.io.Serializable;
 import java.nio.file.Files;
@@ -71,6 +77,21 @@ final class ArchitectureTest {
           .should()
           .onlyHaveDependentClassesThat()
           .resideInAnyPackage("io.stowage.catalog.replay", "io.stowage.catalog.state");
+
+  /**
+   * One wrong clock must end nothing, so whatever is kept for a time has an {@link Expiry}. The
+   * classes here only show a time, delay work by it, or keep it with both its bounds.
+   */
+  @ArchTest
+  static final ArchRule ONLY_AN_EXPIRY_ENDS_THINGS =
+      noClasses()
+          .that()
+          .resideOutsideOfPackage("io.stowage.catalog.time")
+          .and()
+          .haveNameNotMatching(
+              ".*\\.(AttemptCommitter|AttemptStarter|AuditRecorder|CatalogState|ClusterRestorer|HistoryRetention|JobCommandProcessor|JobEnder|JobRecordStore|JobTakeovers|NightCallProcessor|NightRecorder|TransitionRecorder)(\\$.*)?")
+          .should()
+          .accessTargetWhere(target(owner(type(CatalogTime.class))).and(target(name("millis"))));
 
   @ArchTest static final ArchRule ANTLR_STAYS_IN_SQL = confined("org.antlr..", "sql");
 

@@ -16,6 +16,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.catalog.time.Expiry;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -23,10 +24,14 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.Value;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -57,7 +62,9 @@ public final class AuditLog {
 
   private static final int REPEATED_TEXT_CHARS = 120;
 
-  /** By the id of its last row, a block's size as rows, its latest time, and its records. */
+  /**
+   * By the id of its last row, a block's size as rows, a time of its last record, and its records.
+   */
   private static final PageKey BLOCKS = PageKey.section('A');
 
   private static final int BLOCK_HEADER_BYTES = 2 * Long.BYTES;
@@ -66,6 +73,18 @@ public final class AuditLog {
       new ProtoCodec<>(Block.class, ImageProto.AuditBlock.getDefaultInstance());
 
   private record Block(List<AuditRecord> records) {}
+
+  /**
+   * A day that is the date of some records which may be from a later one, because the clocks
+   * disagreed. Their retention counts from when they were surely {@code written}.
+   */
+  public record DoubtfulDay(long day, Expiry written) {
+    boolean hasExpired(long retentionMillis, long passedTime) {
+      return written
+          .plus(Duration.ofMillis(retentionMillis))
+          .hasPassedAt(CatalogTime.exactly(passedTime));
+    }
+  }
 
   /**
    * All but the sealed blocks.
@@ -78,8 +97,10 @@ public final class AuditLog {
       long bytes,
       long latestTime,
       OptionalLong retentionMillis,
-      List<AuditRecord> open) {
-    public static final Head EMPTY = new Head(0, 0, 0, 0, OptionalLong.empty(), List.of());
+      List<AuditRecord> open,
+      List<DoubtfulDay> doubtfulDays) {
+    public static final Head EMPTY =
+        new Head(0, 0, 0, 0, OptionalLong.empty(), List.of(), List.of());
   }
 
   /** The log at one moment, which any thread may read. */
@@ -123,12 +144,22 @@ public final class AuditLog {
         dueBytes += bytesOf(block);
       }
       return new AuditStatus(
-          head.lastId(), head.archivedThrough(), due, retention, expiredBefore, head.bytes());
+          head.lastId(),
+          head.archivedThrough(),
+          due,
+          retention,
+          expiredBefore,
+          head.bytes(),
+          head.doubtfulDays().stream()
+              .filter(it -> !it.hasExpired(retention, head.latestTime()))
+              .map(DoubtfulDay::day)
+              .toList());
     }
   }
 
   private PagedSortedMap blocks = new PagedSortedMap();
   private final List<AuditRecord> open = new ArrayList<>();
+  private final SortedMap<Long, DoubtfulDay> doubtfulDays = new TreeMap<>();
   private long openBytes;
   private long lastId;
   private long archivedThrough;
@@ -151,11 +182,19 @@ public final class AuditLog {
     bytes = head.bytes();
     latestTime = head.latestTime();
     retentionMillis = head.retentionMillis();
+    head.doubtfulDays().forEach(this::noteDoubt);
   }
 
   public Image image() {
     return new Image(
-        new Head(lastId, archivedThrough, bytes, latestTime, retentionMillis, List.copyOf(open)),
+        new Head(
+            lastId,
+            archivedThrough,
+            bytes,
+            latestTime,
+            retentionMillis,
+            List.copyOf(open),
+            List.copyOf(doubtfulDays.values())),
         blocks.copy());
   }
 
@@ -166,7 +205,7 @@ public final class AuditLog {
                 blocks.under(BLOCKS).flatMap(block -> recordsOf(block).stream()), open.stream())
             .toList();
     load(restored);
-    own.forEach(this::add);
+    own.forEach(record -> add(record, Long.MAX_VALUE));
   }
 
   /** Without a time, the audit has the default retention again. */
@@ -184,17 +223,45 @@ public final class AuditLog {
                 "the audit is full, since its records could not be stored on the workers; a superuser finds the reason among the jobs of \"system\" in system.jobs"));
   }
 
+  /** The record's own time is a guess. It can neither end the record early nor hold up others. */
   void append(AuditRecord record, CatalogTime now) {
     latestTime = now.earliest();
-    add(record);
+    Expiry written = Expiry.after(now, Duration.ZERO);
+    if (dayOf(record.at()) < dayOf(written.millis())) {
+      long retention = retentionMillis.orElse(DEFAULT_RETENTION.toMillis());
+      doubtfulDays.values().removeIf(day -> day.hasExpired(retention, latestTime));
+      noteDoubt(new DoubtfulDay(dayOf(record.at()), written));
+    }
+    if (!open.isEmpty() && record.at() + LONGEST_OPEN.toMillis() < open.getFirst().at()) {
+      seal(latestTime);
+    }
+    add(record, latestTime);
   }
 
-  private void add(AuditRecord record) {
+  /** For old logs. */
+  void appendByItsOwnTime(AuditRecord record, CatalogTime now) {
+    latestTime = now.earliest();
+    add(record, Long.MAX_VALUE);
+  }
+
+  private void noteDoubt(DoubtfulDay day) {
+    doubtfulDays.merge(
+        day.day(),
+        day,
+        BinaryOperator.maxBy(Comparator.comparingLong(it -> it.written().millis())));
+  }
+
+  private static long dayOf(long millis) {
+    return Math.floorDiv(millis, Duration.ofDays(1).toMillis());
+  }
+
+  /** A block that this seals is dated no later than {@code passedTime}. */
+  private void add(AuditRecord record, long passedTime) {
     String text = record.text();
     for (List<AuditRecord.Access> some : Lists.partition(record.accesses(), ACCESSES_PER_RECORD)) {
       if (openBytes >= BLOCK_BYTES
           || (!open.isEmpty() && open.getFirst().at() + LONGEST_OPEN.toMillis() < record.at())) {
-        seal();
+        seal(passedTime);
       }
       AuditRecord numbered = record.with(lastId + 1, text, List.copyOf(some));
       open.add(numbered);
@@ -205,12 +272,12 @@ public final class AuditLog {
     }
   }
 
-  private void seal() {
+  private void seal(long passedTime) {
     blocks.put(
         BLOCKS.and(lastId),
         Bytes.concat(
             Longs.toByteArray(openBytes),
-            Longs.toByteArray(open.getLast().at()),
+            Longs.toByteArray(Math.min(open.getLast().at(), passedTime)),
             Zstd.compress(BLOCK.encode(new Block(open)), 1)));
     open.clear();
     openBytes = 0;

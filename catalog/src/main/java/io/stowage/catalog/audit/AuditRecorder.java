@@ -166,7 +166,7 @@ public record AuditRecorder(AuditLog log, IntSupplier clusterVersion) {
   public void noteBackup(String name, String detail, CatalogTime now) {
     if (isRecorded(UserIdentity.ADMIN)) {
       List<Access> all = List.of(new Access(Action.BACKUP, name, detail));
-      log.append(new AuditRecord(0, now.millis(), UserIdentity.ADMIN, 0, 0, "", "", all), now);
+      append(new AuditRecord(0, now.millis(), UserIdentity.ADMIN, 0, 0, "", "", all), now);
     }
   }
 
@@ -177,7 +177,7 @@ public record AuditRecorder(AuditLog log, IntSupplier clusterVersion) {
   private void append(UserIdentity user, JobRecord job, List<Access> accesses, CatalogTime now) {
     if (!accesses.isEmpty() && isRecorded(user)) {
       JobSubmission sent = job.submission();
-      log.append(
+      append(
           new AuditRecord(
               0,
               now.millis(),
@@ -188,6 +188,14 @@ public record AuditRecorder(AuditLog log, IntSupplier clusterVersion) {
               sent.queryTag(),
               accesses),
           now);
+    }
+  }
+
+  private void append(AuditRecord record, CatalogTime now) {
+    if (clusterVersion.getAsInt() >= SoftwareRelease.AGREED_EXPIRY_VERSION) {
+      log.append(record, now);
+    } else {
+      log.appendByItsOwnTime(record, now);
     }
   }
 

@@ -11,6 +11,7 @@ import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.catalog.time.Expiry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -78,7 +79,7 @@ public final class IdempotencyKeyStore {
 
   public Optional<IdempotencyKeyRecord> find(ByteString key, CatalogTime now) {
     return log.findLatest(
-        tagOf(key), use -> use.key().equals(key) && now.earliest() <= use.expiresAt());
+        tagOf(key), use -> use.key().equals(key) && !new Expiry(use.expiresAt()).hasPassedAt(now));
   }
 
   /** Records the key of a job that has just ended. */
@@ -93,7 +94,7 @@ public final class IdempotencyKeyStore {
             job.state(),
             job.failure().map(JobFailure::state),
             job.metrics().outputRows(),
-            now.latest() + LIFE_MS));
+            Expiry.after(now, Duration.ofMillis(LIFE_MS)).millis()));
     byUser.add(Long.hashCode(submission.userSince()));
   }
 

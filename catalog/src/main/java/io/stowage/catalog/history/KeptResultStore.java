@@ -5,6 +5,8 @@ import com.google.common.collect.SetMultimap;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.KeptResult;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.catalog.time.Expiry;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -45,7 +47,7 @@ public final class KeptResultStore {
         new KeptJobResults(
             job.id(),
             job.submission().userSince(),
-            now.latest() + IdempotencyKeyStore.LIFE_MS,
+            Expiry.after(now, Duration.ofMillis(IdempotencyKeyStore.LIFE_MS)).millis(),
             results);
     if (!results.isEmpty()
         && !byJob.containsKey(job.id())
@@ -64,7 +66,8 @@ public final class KeptResultStore {
 
   /** Removes the results whose keys have expired. */
   public void sweep(CatalogTime now) {
-    while (!byJob.isEmpty() && byJob.firstEntry().getValue().expiresAt() < now.earliest()) {
+    while (!byJob.isEmpty()
+        && new Expiry(byJob.firstEntry().getValue().expiresAt()).hasPassedAt(now)) {
       remove(byJob.firstEntry().getKey());
     }
   }

@@ -27,17 +27,15 @@ record NameTimelines(NightStore store, Namespace published) {
     if (NameWrite.isOutside(name)) {
       return stored.toList();
     }
-    long scheme =
-        published
-            .objects()
-            .tables()
-            .table(published.keyOf(name))
-            .map(TableUnits::schemeOf)
-            .orElse(0L);
+
     return Stream.concat(
             stored, unlisted(name, stateOf(name)).stream().filter(write -> write.at() >= from))
-        .map(write -> write.with(write.units().under(scheme)))
+        .map(units().inUnitsOf(published.objects().tables().table(published.keyOf(name))))
         .toList();
+  }
+
+  TableUnits units() {
+    return new TableUnits(published.objects());
   }
 
   String revisionOf(String name) {

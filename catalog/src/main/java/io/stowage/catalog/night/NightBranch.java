@@ -379,6 +379,11 @@ record NightBranch(NameTimelines timelines, Namespace names, UserIdentity user) 
     Optional<Transfer> byFiles =
         target
             .filter(it -> it.table().declaredKeys().isEmpty() || touched.isEmpty())
+            .filter(
+                it ->
+                    replaced.isEmpty()
+                        || replaced.contains(TouchedUnits.ALL)
+                        || past.hasUnitsOf(it))
             .flatMap(it -> PastUnitFinder.FoundFiles.allOf(parts).filter(found -> found.fit(it)))
             .map(found -> new Transfer(replaced, found, Optional.empty()));
     return byFiles.isPresent() || !isAllHidden || !units.edited().isEmpty()

@@ -25,6 +25,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ public record NightCallProcessor(
     }
     switch (change) {
       case NightCall.BeginRun begin -> {
-        Night night = begin(begin, now.millis());
+        Night night = begin(begin, now);
         boolean isQuiet =
             jobs.cancel(
                 job ->
@@ -97,7 +98,10 @@ public record NightCallProcessor(
         report.endings().forEach(ending -> end(new StepId(night.id(), ending.step()), ending, now));
         if (night.outcome().isEmpty() && !report.outcome().equals(Night.EXPIRED)) {
           store.put(
-              night.reporting(Ascii.truncate(report.outcome(), LONGEST_NAME, ""), now.millis()));
+              night.reporting(
+                  Ascii.truncate(report.outcome(), LONGEST_NAME, ""),
+                  now.millis(),
+                  expiry(now).lease()));
         }
       }
       case NightCall.Rewind rewind -> branch(rewind.name(), scope).rewind(rewind);
@@ -108,7 +112,7 @@ public record NightCallProcessor(
     return NightReply.DONE;
   }
 
-  private Night begin(NightCall.BeginRun call, long now) {
+  private Night begin(NightCall.BeginRun call, CatalogTime now) {
     if (call.name().length() > LONGEST_NAME || call.name().contains("\0")) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -133,10 +137,11 @@ public record NightCallProcessor(
             old.map(Night::run).orElse(0L) + 1,
             call.token(),
             new Night.RunTerms(files, terms.concurrency(), terms.priority(), terms.deadline()),
-            now,
-            now,
-            "");
-    new NightExpiry(store).makeRoomFor(night, now);
+            now.millis(),
+            now.millis(),
+            "",
+            expiry(now).lease());
+    expiry(now).makeRoomFor(night);
     store.charging(night, () -> store.put(night));
     return night;
   }
@@ -148,8 +153,15 @@ public record NightCallProcessor(
             .filter(
                 it -> it.user().equals(user.login()) && it.run() == run.run() && !it.isExpired())
             .orElseThrow(NightCallProcessor::overtakenRun);
-    new NightExpiry(store).makeRoomFor(night, now.millis());
+    expiry(now).makeRoomFor(night);
     return night;
+  }
+
+  private NightExpiry expiry(CatalogTime now) {
+    return new NightExpiry(
+        store,
+        now,
+        published().objects().clusterVersion().getAsInt() >= SoftwareRelease.AGREED_EXPIRY_VERSION);
   }
 
   private void put(long night, NightCall.ListedStep listed) {

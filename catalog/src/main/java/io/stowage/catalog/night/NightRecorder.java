@@ -19,7 +19,6 @@ import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.PrivateCopyEditor;
 import io.stowage.catalog.schema.WorkspaceRegistry;
 import io.stowage.catalog.table.TableVersion;
-import io.stowage.catalog.table.VersionSplicer;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.schema.ObjectNames;
@@ -116,11 +115,10 @@ public final class NightRecorder {
       TouchedUnits units =
           extent.get() == WriteExtent.DEFINITION
               ? TouchedUnits.WHOLE
-              : TableUnits.touchedBy(
-                  change,
-                  version.orElseThrow(),
-                  new VersionSplicer(names.objects().tables()),
-                  StepLabel.of(job.submission()).isPresent());
+              : timelines
+                  .units()
+                  .touchedBy(
+                      change, version.orElseThrow(), StepLabel.of(job.submission()).isPresent());
       changing.put(name, comingChange(job, name, extent.get(), units, false));
     }
   }

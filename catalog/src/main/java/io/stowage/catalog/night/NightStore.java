@@ -13,6 +13,7 @@ import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.time.Expiry;
 import io.stowage.model.access.UserIdentity;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,7 +86,7 @@ public final class NightStore {
     return pages.under(keyOf(user)).flatMap(entry -> night(numberIn(entry.value())).stream());
   }
 
-  /** Those that have not expired, or else those that have, by the starts of their last runs. */
+  /** Those that have not expired, or else those that have, in the order in which they expire. */
   Stream<Night> oldestFirst(boolean expired) {
     return pages
         .under(expired ? EXPIRED_BY_AGE : LIVE_BY_AGE)
@@ -270,7 +271,7 @@ public final class NightStore {
 
   private static PageKey ageOf(Night night) {
     return (night.isExpired() ? EXPIRED_BY_AGE : LIVE_BY_AGE)
-        .and(night.startedAt())
+        .and(night.lease().map(Expiry::millis).orElse(night.startedAt()))
         .and(night.id());
   }
 

@@ -12,12 +12,12 @@ import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.VersionSplicer;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.LiveRowsId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -43,10 +43,9 @@ final class PastUnitFinder {
 
     /** Empty unless it has all of the others. */
     Optional<FoundFiles> without(FoundFiles others) {
-      Set<DataFile> taken =
-          others.files.stream().map(DataFile::withoutHolders).collect(Collectors.toSet());
+      Set<LiveRowsId> taken = LiveRowsId.allOf(others.files);
       List<DataFile> rest =
-          files.stream().filter(file -> !taken.contains(file.withoutHolders())).toList();
+          files.stream().filter(file -> !taken.contains(file.liveRowsId())).toList();
       return Optional.of(new FoundFiles(rest, sources))
           .filter(_ -> rest.size() + taken.size() == files.size());
     }
@@ -61,6 +60,7 @@ final class PastUnitFinder {
   private final String present;
   private final PrivateCopyEditor published;
   private final VersionSplicer splicer;
+  private final TableUnits units;
   private final Map<String, Optional<PastTableReader.ReadableVersion>> versions = new HashMap<>();
   private final Map<String, ListMultimap<Long, DataFile>> filesByUnit = new HashMap<>();
 
@@ -69,6 +69,7 @@ final class PastUnitFinder {
     this.name = name;
     writes = timelines.read(name, from);
     present = timelines.stateOf(name);
+    units = timelines.units();
     published = new PrivateCopyEditor(timelines.published(), user);
     splicer = new VersionSplicer(timelines.published().objects().tables());
     if (from != NameWrite.END && (writes.isEmpty() || writes.getFirst().at() != from)) {
@@ -102,6 +103,12 @@ final class PastUnitFinder {
                 : state.isEmpty()
                     ? Optional.empty()
                     : published.find(NameWrite.idIn(state), state));
+  }
+
+  /** Whether the timeline's units are those of this version too. */
+  boolean hasUnitsOf(TableVersion version) {
+    return published.current(name).stream()
+        .allMatch(now -> units.agree(now.version().table(), version.table()));
   }
 
   /** Whether the first write to a unit from a point on has found it empty. */
@@ -150,11 +157,11 @@ final class PastUnitFinder {
 
   Optional<FoundFiles> filesIn(String state, long unit) {
     long scheme =
-        published.current(name).map(now -> TableUnits.schemeOf(now.version().table())).orElse(0L);
+        published.current(name).map(now -> units.schemeOf(now.version().table())).orElse(0L);
     return versionIn(state)
         .filter(
             source ->
-                unit == TouchedUnits.ALL || TableUnits.schemeOf(source.version().table()) == scheme)
+                unit == TouchedUnits.ALL || units.schemeOf(source.version().table()) == scheme)
         .map(
             source -> {
               ListMultimap<Long, DataFile> all =

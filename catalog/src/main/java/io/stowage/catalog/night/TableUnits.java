@@ -5,7 +5,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.TouchedUnits;
+import io.stowage.catalog.schema.CatalogObjects;
 import io.stowage.catalog.table.TableVersion;
 import io.stowage.catalog.table.VersionSplicer;
 import io.stowage.model.schema.WriteExtent;
@@ -13,17 +15,64 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.protocol.wire.LayoutMessageCodec;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Tells to which units the files and changes of a table belong. */
-final class TableUnits {
-  private TableUnits() {}
+record TableUnits(CatalogObjects objects) {
+  /**
+   * Tables with the same scheme put each row into the same unit. The text of a subpartitioning does
+   * not tell that, since {@code at::date} is bound to the time zone of its declaration.
+   */
+  long schemeOf(Table table) {
+    if (!areExact() || table.layout().subpartitioning().isEmpty()) {
+      return spellingOf(table);
+    }
+    byte[] bound = LayoutMessageCodec.encode(table.layout()).getSubpartitioning().toByteArray();
+    return Hashing.murmur3_128()
+            .newHasher()
+            .putLong(spellingOf(table))
+            .putBytes(bound)
+            .hash()
+            .asLong()
+        | 1;
+  }
 
-  static long schemeOf(Table table) {
+  /**
+   * Gives writes the units that a table has now. Cluster version 8 stored only the spelling of a
+   * scheme, which holds if the table has not been declared again since the write.
+   */
+  UnaryOperator<NameWrite> inUnitsOf(Optional<Table> table) {
+    long scheme = table.map(this::schemeOf).orElse(0L);
+    long spelling = table.map(TableUnits::spellingOf).orElse(0L);
+    long declaredAt = table.map(Table::layoutVersion).orElse(0L);
+    return write -> {
+      TouchedUnits units = write.units();
+      return write.with(
+          units.scheme() == spelling
+                  && declaredAt < write.author().doneAt()
+                  && declaredAt < write.at()
+              ? new TouchedUnits(scheme, units.added(), units.edited(), units.fresh())
+              : units.under(scheme));
+    };
+  }
+
+  private boolean areExact() {
+    return objects.clusterVersion().getAsInt() >= SoftwareRelease.EXACT_UNITS_VERSION;
+  }
+
+  /** Whether each unit has the same meaning in both tables. */
+  boolean agree(Table one, Table other) {
+    return !areExact() || schemeOf(one) == schemeOf(other);
+  }
+
+  private static long spellingOf(Table table) {
     return table
         .layout()
         .subpartitioning()
@@ -75,8 +124,8 @@ final class TableUnits {
   }
 
   /** Those of a change of rows that is about to be made. */
-  static TouchedUnits touchedBy(
-      TableChange change, TableVersion version, VersionSplicer files, boolean findsFresh) {
+  TouchedUnits touchedBy(TableChange change, TableVersion version, boolean findsFresh) {
+    var files = new VersionSplicer(objects.tables());
     Table table = version.table();
     Function<Stream<Optional<Value>>, Set<Long>> units =
         values -> values.distinct().map(value -> unitOf(table, value)).collect(Collectors.toSet());

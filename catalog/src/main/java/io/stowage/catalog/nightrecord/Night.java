@@ -1,8 +1,10 @@
 package io.stowage.catalog.nightrecord;
 
+import io.stowage.catalog.time.Expiry;
 import io.stowage.model.access.UserIdentity;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -13,6 +15,7 @@ import java.util.OptionalLong;
  * @param token that of the command which began the run
  * @param seenAt when that command last reported
  * @param outcome empty until the run has ended
+ * @param lease until when that command may still be running. Cluster version 8 stored none.
  */
 public record Night(
     long id,
@@ -23,21 +26,36 @@ public record Night(
     RunTerms terms,
     long startedAt,
     long seenAt,
-    String outcome) {
+    String outcome,
+    Optional<Expiry> lease) {
   /** The outcome of a night of which only the name is left. */
   public static final String EXPIRED = "expired";
 
   /** How often a command reports while it runs. */
   public static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
 
-  private static final long LEASE_MILLIS = 6 * REPORT_INTERVAL.toMillis();
+  public static final Duration LEASE = REPORT_INTERVAL.multipliedBy(6);
 
   /** {@code files} are hashes of the real paths of all that the night has ever run. */
   public record RunTerms(
       List<Long> files, int concurrency, String priority, OptionalLong deadline) {}
 
-  public Night reporting(String newOutcome, long now) {
-    return new Night(id, user, name, run, token, terms, startedAt, now, newOutcome);
+  /** A run that has no lease yet. */
+  public Night(
+      long id,
+      UserIdentity user,
+      String name,
+      long run,
+      String token,
+      RunTerms terms,
+      long startedAt,
+      long seenAt,
+      String outcome) {
+    this(id, user, name, run, token, terms, startedAt, seenAt, outcome, Optional.empty());
+  }
+
+  public Night reporting(String newOutcome, long now, Optional<Expiry> newLease) {
+    return new Night(id, user, name, run, token, terms, startedAt, now, newOutcome, newLease);
   }
 
   public Night withoutFiles() {
@@ -50,7 +68,8 @@ public record Night(
         new RunTerms(List.of(), terms.concurrency, terms.priority, terms.deadline),
         startedAt,
         seenAt,
-        outcome);
+        outcome,
+        lease);
   }
 
   public boolean isExpired() {
@@ -59,7 +78,7 @@ public record Night(
 
   /** A run whose command has fallen silent is {@code stopped}. */
   public String stateAt(long now) {
-    return !outcome.isEmpty() ? outcome : now - seenAt > LEASE_MILLIS ? "stopped" : "running";
+    return !outcome.isEmpty() ? outcome : now - seenAt > LEASE.toMillis() ? "stopped" : "running";
   }
 
   /** Whether its deadline has come before it was done. */

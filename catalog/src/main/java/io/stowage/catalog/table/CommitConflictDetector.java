@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -125,7 +126,7 @@ public final class CommitConflictDetector {
             .noneMatch(layout -> SecondLayoutChanges.mixes(compact.replaced(), layout.remainder()));
   }
 
-  /** Whether every file that the attempt read is still in the table, and has lost no row. */
+  /** Whether every file that the attempt read is still in the table, with the same rows. */
   private boolean stillHasAll() {
     return stillHas(
         TablePart.WHOLE,
@@ -140,16 +141,16 @@ public final class CommitConflictDetector {
     return stillHas(new TablePart.Remainder(layout), current(read), pinned(read));
   }
 
-  private static boolean stillHas(TablePart part, TableManifest current, TableManifest pinned) {
+  private boolean stillHas(TablePart part, TableManifest current, TableManifest pinned) {
     return liveRows(current.part(part))
         .entrySet()
         .containsAll(liveRows(pinned.part(part)).entrySet());
   }
 
-  /** Whether these files are still in a part, and have lost no row since the attempt began. */
+  /** Whether these files are still in a part, with the rows that the attempt has read. */
   private boolean areUnchanged(List<FileId> files, TablePart part) {
-    Map<FileId, Long> now = liveRows(current(files).part(part));
-    Map<FileId, Long> read = liveRows(pinned(files));
+    Map<FileId, Object> now = liveRows(current(files).part(part));
+    Map<FileId, Object> read = liveRows(pinned(files));
     return files.stream()
         .allMatch(
             file ->
@@ -157,9 +158,11 @@ public final class CommitConflictDetector {
                     && now.get(file).equals(read.getOrDefault(file, now.get(file))));
   }
 
-  /** A deleted row never comes back, so a file that has as many rows as before has the same. */
-  private static Map<FileId, Long> liveRows(TableManifest manifest) {
-    return manifest.files().stream().collect(Collectors.toMap(DataFile::id, DataFile::rows));
+  /** Old logs must have the outcomes that counting the rows gave them. */
+  private Map<FileId, Object> liveRows(TableManifest manifest) {
+    Function<DataFile, Object> identity =
+        clusterVersion >= SoftwareRelease.LINEAGE_VERSION ? DataFile::liveRowsId : DataFile::rows;
+    return manifest.files().stream().collect(Collectors.toMap(DataFile::id, identity));
   }
 
   private TableManifest pinned(List<FileId> only) {

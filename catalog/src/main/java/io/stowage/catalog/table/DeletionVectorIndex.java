@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /**
  * The deletion vectors of one version of a table. They are stored like any other files.
@@ -49,6 +50,28 @@ record DeletionVectorIndex(Map<FileId, FileId> byDataFile, StoredFileSet files) 
     }
     AttemptFileGroup group = groups.apply(vector.attempt());
     return file.withDeletionVector(Optional.of(group.file(group.indexOf(vector))));
+  }
+
+  /** Whether each file that has stayed has its former vector, or one that lists more rows. */
+  boolean mayFollow(
+      DeletionVectorIndex former,
+      Predicate<FileId> hasStayed,
+      LongFunction<AttemptFileGroup> groups) {
+    return equals(former)
+        || former.byDataFile.entrySet().stream()
+            .allMatch(
+                old -> {
+                  FileId vector = byDataFile.get(old.getKey());
+                  return vector == null
+                      ? !hasStayed.test(old.getKey())
+                      : vector.equals(old.getValue())
+                          || rowsIn(vector, groups) > rowsIn(old.getValue(), groups);
+                });
+  }
+
+  private static long rowsIn(FileId vector, LongFunction<AttemptFileGroup> groups) {
+    AttemptFileGroup group = groups.apply(vector.attempt());
+    return group.rows(group.indexOf(vector));
   }
 
   /** These vectors without those {@code before}, and with those {@code after}. */

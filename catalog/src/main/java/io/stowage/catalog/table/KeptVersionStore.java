@@ -139,7 +139,11 @@ public final class KeptVersionStore {
     StoredFileSet gained = after.dataFilesUnlike(before, this::liveGroup);
     return MetadataSize.sum(lost.plus(gained).positions().values(), BitSet::cardinality) > mostFiles
         ? Optional.empty()
-        : Optional.of(new VersionDifference(manifest(before, lost), manifest(after, gained)));
+        : Optional.of(
+            new VersionDifference(
+                manifest(before, lost),
+                manifest(after, gained),
+                before.lineage() == after.lineage()));
   }
 
   public Optional<TableManifest> manifest(long serial) {

@@ -72,10 +72,15 @@ public final class NextVersionBuilder {
         .with(goals);
   }
 
-  /** What would be stored under the key if it got the files of a version, which are all live. */
+  /**
+   * What would be stored under the key if it got the files of a version, which are all live. Only
+   * in this way can deleted rows come back, so it starts a {@linkplain TableVersion#lineage
+   * lineage}.
+   */
   public TableVersionSet withFilesOf(String key, TableVersion version, long columnsDroppedAt) {
     TableGoals goals = tables.versionsOf(key).goals();
-    return withCurrent(tables.versionsOf(key).with(liveFiles.groupsOf(version)), version, true)
+    TableVersion next = hasLineages() ? version.inLineage(version.number()) : version;
+    return withCurrent(tables.versionsOf(key).with(liveFiles.groupsOf(version)), next, true)
         .with(
             new TableGoals(
                 columnsDroppedAt,
@@ -147,8 +152,16 @@ public final class NextVersionBuilder {
     return known
         .current()
         .filter(_ -> clusterVersion.getAsInt() >= SoftwareRelease.FORMER_CUTS_VERSION)
-        .map(current -> next.after(current, known::group))
+        .map(
+            current -> {
+              TableVersion successor = next.after(current, known::group);
+              return hasLineages() ? successor.inLineageOf(current, known::group) : successor;
+            })
         .orElse(next);
+  }
+
+  private boolean hasLineages() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.LINEAGE_VERSION;
   }
 
   private TableVersionSet withGroupsOf(

@@ -7,6 +7,7 @@ import io.stowage.catalog.job.TableGoals;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.LiveRowsId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -44,6 +45,7 @@ public final class TableVersion {
   private final DeletionVectorIndex deletionVectors;
   private final SortedMap<String, LayoutFileSets> layouts;
   private final Optional<Scheme> formerCuts;
+  private final long lineage;
   private volatile @Nullable List<Value> subpartitions;
 
   TableVersion(
@@ -53,6 +55,18 @@ public final class TableVersion {
       DeletionVectorIndex deletionVectors,
       Map<String, LayoutFileSets> layouts,
       Optional<Scheme> formerCuts) {
+    this(table, number, files, deletionVectors, layouts, formerCuts, 0);
+  }
+
+  private TableVersion(
+      Table table,
+      long number,
+      StoredFileSet files,
+      DeletionVectorIndex deletionVectors,
+      Map<String, LayoutFileSets> layouts,
+      Optional<Scheme> formerCuts,
+      long lineage) {
+    this.lineage = lineage;
     this.formerCuts = formerCuts.map(MetadataInterner::scheme);
     this.table =
         table
@@ -91,7 +105,8 @@ public final class TableVersion {
         deletionVectors,
         Maps.transformValues(
             layouts, layout -> new LayoutFileSets(layout.files.among(wanted), layout.remainder)),
-        formerCuts);
+        formerCuts,
+        lineage);
   }
 
   /** The table, with all its second layouts, whether or not they can be read just now. */
@@ -107,6 +122,32 @@ public final class TableVersion {
     return number;
   }
 
+  /**
+   * The number of the version with which the table last got old files back, as by a mend or a
+   * RESTORE, or zero. Within one lineage, a file only loses rows.
+   */
+  long lineage() {
+    return lineage;
+  }
+
+  TableVersion inLineage(long other) {
+    return other == lineage
+        ? this
+        : new TableVersion(table, number, files, deletionVectors, layouts, formerCuts, other);
+  }
+
+  /** The same state in the lineage of its predecessor. Throws if a file has got rows back. */
+  TableVersion inLineageOf(TableVersion previous, LongFunction<AttemptFileGroup> groups) {
+    TableManifestBuilder.require(
+        deletionVectors.mayFollow(
+            previous.deletionVectors,
+            file -> files.contains(file.attempt(), groups.apply(file.attempt()).indexOf(file)),
+            groups),
+        table.name(),
+        "the change would bring deleted rows back");
+    return inLineage(previous.lineage);
+  }
+
   TableVersion named(String name) {
     return name.equals(table.name()) ? this : copiedAs(name, number);
   }
@@ -114,7 +155,7 @@ public final class TableVersion {
   /** The same state under another name, as if it were published now. */
   TableVersion copiedAs(String name, long newNumber) {
     return new TableVersion(
-        table.named(name), newNumber, files, deletionVectors, layouts, formerCuts);
+        table.named(name), newNumber, files, deletionVectors, layouts, formerCuts, lineage);
   }
 
   /** The same rows and layout as a version that nothing has had, without second layouts. */
@@ -125,7 +166,8 @@ public final class TableVersion {
         files,
         deletionVectors,
         Map.of(),
-        formerCuts);
+        formerCuts,
+        lineage);
   }
 
   /** The same, with only these second layouts, which have no files until they are refreshed. */
@@ -141,7 +183,8 @@ public final class TableVersion {
         Maps.toMap(
             Lists.transform(wanted, SecondLayout::name),
             _ -> new LayoutFileSets(StoredFileSet.EMPTY, files)),
-        formerCuts);
+        formerCuts,
+        lineage);
   }
 
   /** The second layouts of its own rows that users have added. */
@@ -185,7 +228,7 @@ public final class TableVersion {
     return files.plus(deletionVectors.files());
   }
 
-  /** Its data files that the other version lacks, or has with other rows deleted. */
+  /** Its data files whose {@link LiveRowsId}s the other version lacks. It lists no file. */
   StoredFileSet dataFilesUnlike(TableVersion other, LongFunction<AttemptFileGroup> groups) {
     StoredFileSet edited =
         StoredFileSet.of(
@@ -230,7 +273,7 @@ public final class TableVersion {
                 _ ->
                     files.positions().keySet().stream()
                         .anyMatch(attempt -> groups.apply(attempt).edges.isPresent()));
-    return new TableVersion(table, number, files, deletionVectors, layouts, cuts);
+    return new TableVersion(table, number, files, deletionVectors, layouts, cuts, lineage);
   }
 
   /** The heap that it takes, without its schemes and the groups of its files. */

@@ -62,6 +62,7 @@ public final class TableVersionSetFormat {
       var message =
           ImageProto.TableVersionSet.TableVersion.newBuilder()
               .setTable(TableMessageCodec.encode(version.table()))
+              .setLineage(version.lineage())
               .putAllMembers(bits(version.files()));
       version
           .deletionVectors()
@@ -173,14 +174,15 @@ public final class TableVersionSetFormat {
                 files(layout.getFilesMap()), files(layout.getRemainderMap())));
       }
       return new TableVersion(
-          table,
-          message.hasNumber() ? message.getNumber() : table.dataVersion(),
-          files(message.getMembersMap()),
-          DeletionVectorIndex.of(vectors, groups),
-          layouts,
-          message.hasFormerCuts()
-              ? Optional.of(LayoutMessageCodec.decode(message.getFormerCuts()))
-              : Optional.empty());
+              table,
+              message.hasNumber() ? message.getNumber() : table.dataVersion(),
+              files(message.getMembersMap()),
+              DeletionVectorIndex.of(vectors, groups),
+              layouts,
+              message.hasFormerCuts()
+                  ? Optional.of(LayoutMessageCodec.decode(message.getFormerCuts()))
+                  : Optional.empty())
+          .inLineage(message.getLineage());
     }
 
     static StoredFileSet files(Map<Long, ByteString> bits) {

@@ -6,6 +6,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.LiveRowsId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableManifest;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -64,10 +64,10 @@ public record VersionSplicer(TableMetadataStore tables) {
       TableVersion base, List<DataFile> files, Collection<TableVersion> donors, long number) {
     Table table = base.table();
     TableManifest before = withGroupsOf(base).manifest(base);
-    Set<DataFile> kept = files.stream().map(DataFile::withoutHolders).collect(Collectors.toSet());
+    Set<LiveRowsId> kept = LiveRowsId.allOf(files);
     List<FileId> touched =
         before.files().stream()
-            .filter(file -> !kept.contains(file.withoutHolders()))
+            .filter(file -> !kept.contains(file.liveRowsId()))
             .map(DataFile::id)
             .toList();
     var contents =

@@ -4,9 +4,8 @@ import java.util.List;
 
 /**
  * The time at which a command was accepted, in milliseconds since 1970, with the bounds that the
- * members' clocks put on it. Something that must last for a day is kept from one command's {@code
- * latest} until another's {@code earliest} is a day later. Nothing relies on times rising, so a
- * wrong one is forgotten with the next command.
+ * members' clocks put on it. Whatever must last for a time has an {@link Expiry}. Nothing relies on
+ * times rising, so a wrong one is forgotten with the next command.
  *
  * <p>For example, if the clocks of three members say 10:00, 10:00 and 23:00, all three values are
  * 10:00. If one of the first two members is down, either clock that is left may be the wrong one,
@@ -32,6 +31,11 @@ public record CatalogTime(long millis, long earliest, long latest) {
     long notPassed = latest[majority - 1];
     return new CatalogTime(
         Math.clamp(readings.getFirst().millis(), reached, notPassed), reached, notPassed);
+  }
+
+  /** As if the guess were certain. Only the outcomes of old logs may depend on it. */
+  public CatalogTime asGuessed() {
+    return exactly(millis);
   }
 
   public CatalogTime plus(long elapsedMs) {

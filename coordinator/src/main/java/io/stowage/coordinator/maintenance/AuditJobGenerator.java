@@ -9,7 +9,6 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -23,9 +22,9 @@ public final class AuditJobGenerator implements MaintenanceJobGenerator {
   private final Catalog catalog;
 
   /** When the stored table was last found to have no expired day. */
-  private Checked checked = new Checked(0, 0);
+  private Checked checked = new Checked(0, 0, List.of());
 
-  private record Checked(long firstKeptDay, long archivedThrough) {}
+  private record Checked(long firstKeptDay, long archivedThrough, List<Long> heldDays) {}
 
   public AuditJobGenerator(Catalog catalog) {
     this.catalog = catalog;
@@ -48,15 +47,15 @@ public final class AuditJobGenerator implements MaintenanceJobGenerator {
   }
 
   private List<String> expiries(AuditStatus status) {
-    long firstKept = Math.floorDiv(status.expiredBefore(), Duration.ofDays(1).toMillis());
-    var present = new Checked(firstKept, status.archivedThrough());
+
+    var present = new Checked(status.firstKeptDay(), status.archivedThrough(), status.heldDays());
     if (status.archivedThrough() == 0 || present.equals(checked)) {
       return List.of();
     }
     List<String> drops =
         catalog.call(new CatalogQuery.ListSubpartitions(Privilege.AUDIT)).stream()
             .flatMap(List::stream)
-            .filter(value -> value instanceof Value.Whole(long day) && day < firstKept)
+            .filter(value -> value instanceof Value.Whole(long day) && status.hasExpired(day))
             .map(
                 day ->
                     "ALTER TABLE system.audit DROP SUBPARTITION ('%s')"

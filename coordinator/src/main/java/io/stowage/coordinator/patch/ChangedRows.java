@@ -13,28 +13,36 @@ import java.util.stream.Stream;
 
 /**
  * The rows that a table has lost and gained between two versions, as two tables that can be
- * scanned. Rows that a compaction has moved are in both.
+ * scanned. Rows that a compaction has moved are in both, and so are those of a file that may have
+ * got deleted rows back.
+ *
+ * @param inOneLineage whether the files can only have lost rows between the two versions
  */
-public record ChangedRows(TableManifest removed, TableManifest added) {
+public record ChangedRows(TableManifest removed, TableManifest added, boolean inOneLineage) {
   /** The manifests may leave out the files that are the same in both. */
-  public static ChangedRows between(String table, TableManifest before, TableManifest after) {
+  public static ChangedRows between(
+      String table, TableManifest before, TableManifest after, boolean inOneLineage) {
     Map<FileId, DataFile> gained = new LinkedHashMap<>();
     after.files().forEach(file -> gained.put(file.id(), file));
     List<DataFile> lost = new ArrayList<>();
     for (DataFile file : before.files()) {
-      DataFile later = gained.remove(file.id());
-      if (later == null) {
+      DataFile later = gained.get(file.id());
+      if (later != null && later.liveRowsId().equals(file.liveRowsId())) {
+        gained.remove(file.id());
+      } else if (later == null || !inOneLineage) {
         lost.add(file);
-      } else if (later.rows() != file.rows()) {
+      } else {
+        gained.remove(file.id());
         FullRunNeeded.unless(
-            later.rows() < file.rows() && file.storedRows() <= Integer.MAX_VALUE,
+            file.storedRows() <= Integer.MAX_VALUE,
             "the deleted rows of \"%s\" cannot be listed".formatted(table));
         lost.add(file.rowsLostIn(later));
       }
     }
     return new ChangedRows(
         subset(table + ".rows.removed", before.table(), lost),
-        subset(table + ".rows.added", after.table(), List.copyOf(gained.values())));
+        subset(table + ".rows.added", after.table(), List.copyOf(gained.values())),
+        inOneLineage);
   }
 
   public Stream<TableManifest> both() {

@@ -11,14 +11,13 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.LiveRowsId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -50,8 +49,8 @@ final class BackgroundRewriter {
   private final Predicate<DataFile> misfits;
   private final String name;
 
-  /** The files that have been kept or rewritten so far, each with its number of rows. */
-  private final Map<FileId, Long> covered = new HashMap<>();
+  /** The files that have been kept or rewritten so far. */
+  private final Set<LiveRowsId> covered = new HashSet<>();
 
   private final List<FileId> kept = new ArrayList<>();
   private final List<DataFile> written = new ArrayList<>();
@@ -119,16 +118,11 @@ final class BackgroundRewriter {
   private Optional<TableManifest> readIfOnlyAddedTo() {
     return ManifestReader.current(catalog, name)
         .filter(latest -> latest.table().layoutVersion() == rewriter.table().layoutVersion())
-        .filter(
-            latest ->
-                covered.size()
-                    == latest.files().stream()
-                        .filter(file -> covered.getOrDefault(file.id(), -1L) == file.rows())
-                        .count());
+        .filter(latest -> LiveRowsId.allOf(latest.files()).containsAll(covered));
   }
 
   private List<DataFile> uncovered(TableManifest version) {
-    return version.files().stream().filter(file -> !covered.containsKey(file.id())).toList();
+    return version.files().stream().filter(file -> !covered.contains(file.liveRowsId())).toList();
   }
 
   private void catchUpWith(TableManifest version) throws InterruptedException {
@@ -142,7 +136,7 @@ final class BackgroundRewriter {
         rewriter.write(
             files.stream().filter(misfits).toList(), partitioning, round++ * TASK_IDS_PER_ROUND));
     files.stream().filter(misfits.negate()).forEach(file -> kept.add(file.id()));
-    files.forEach(file -> covered.put(file.id(), file.rows()));
+    covered.addAll(LiveRowsId.allOf(files));
     dataVersion = version.table().dataVersion();
   }
 

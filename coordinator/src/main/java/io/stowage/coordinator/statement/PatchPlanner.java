@@ -166,7 +166,10 @@ final class PatchPlanner {
             found ->
                 Recipe.Input.of(found.before().table()).equals(before)
                     && Recipe.Input.of(found.after().table()).equals(Recipe.Input.of(now)))
-        .map(found -> ChangedRows.between(now.name(), found.before(), found.after()))
+        .map(
+            found ->
+                ChangedRows.between(
+                    now.name(), found.before(), found.after(), found.inOneLineage()))
         .orElseThrow(
             () ->
                 new FullRunNeeded(

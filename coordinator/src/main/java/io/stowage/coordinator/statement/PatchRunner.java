@@ -184,7 +184,8 @@ final class PatchRunner {
                     ChangedRows.between(
                             each.getKey(),
                             context.input(pastName(each.getKey(), each.getValue())),
-                            context.input(each.getKey()))
+                            context.input(each.getKey()),
+                            each.getValue().inOneLineage())
                         .both())
             .toList();
     FullRunNeeded.unless(

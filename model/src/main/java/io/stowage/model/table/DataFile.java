@@ -98,9 +98,13 @@ public record DataFile(
         id, interval, partition, live, size, checksum, holders, subpartition, vector);
   }
 
+  public LiveRowsId liveRowsId() {
+    return new LiveRowsId(id, deletionVector.map(DataFile::id));
+  }
+
   /**
-   * Only those of its rows that a later version of it has lost, for scanning. A vector is taken
-   * away from another just as from a data file, so this is {@code file - (file - (later -
+   * Only those of its rows that a later version of its lineage has lost, for scanning. A vector is
+   * taken away from another just as from a data file, so this is {@code file - (file - (later -
    * earlier))}.
    */
   public DataFile rowsLostIn(DataFile later) {

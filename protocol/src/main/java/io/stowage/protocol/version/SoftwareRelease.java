@@ -133,6 +133,20 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which the catalog writes an audit. */
   public static final int AUDIT_VERSION = 8;
 
+  /**
+   * The cluster version from which a commit compares deletion vectors and not counts of rows, and a
+   * table's versions have lineages.
+   */
+  public static final int LINEAGE_VERSION = 9;
+
+  /**
+   * The cluster version from which a timeline's units depend on all that gives files their values.
+   */
+  public static final int EXACT_UNITS_VERSION = 9;
+
+  /** The cluster version from which nights and the audit expire only by the majority's time. */
+  public static final int AGREED_EXPIRY_VERSION = 9;
+
   private static final int VERSION = 9;
 
   public static final SoftwareRelease CURRENT =

@@ -226,6 +226,50 @@ final class NightEvidenceTest {
     assertThat(rows()).containsExactly("1");
   }
 
+  @Test
+  void aNightWhoseOutputIsDroppedIsNotDone() throws Exception {
+    String text = "CREATE TABLE report AS TABLE source;\nUPDATE report SET k = 10 * k";
+    nights.run(1, text).succeeded();
+    nights.execute("DROP TABLE report");
+
+    ExternalProcessRun stale = nights.run(1, text);
+    assertStale(stale, "has been dropped");
+    nights.run(1, text, "--rerun", adviceOf(stale).getFirst()).succeeded();
+    assertThat(nights.column("TABLE report")).containsExactly("10");
+    assertThat(nights.run(1, text).succeeded()).doesNotContain("rerun");
+  }
+
+  @Test
+  void norIsOneThatHasAlteredASourceWhichHasSinceGotRows() throws Exception {
+    String text = "INSERT INTO t TABLE source; ALTER TABLE source ADD COLUMN note text";
+    nights.run(1, text).succeeded();
+    nights.run(1, text).succeeded();
+    nights.execute("INSERT INTO source VALUES (2)");
+
+    assertStale(nights.run(1, text), "rows have come");
+  }
+
+  @Test
+  void aRefreshSaysHowManyRowsItHasWritten() throws Exception {
+    nights.execute("CREATE MATERIALIZED VIEW n AS TABLE t; INSERT INTO t VALUES (1), (2)");
+    assertThat(nights.run(1, "REFRESH MATERIALIZED VIEW n").succeeded()).contains(": 2 rows");
+  }
+
+  @Test
+  void aViewThatEachNightDropsByCascadeIsCorrected() throws Exception {
+    String text =
+        """
+        CREATE TABLE w AS SELECT ${DAY} AS k; CREATE VIEW v AS SELECT k FROM w;
+        INSERT INTO t TABLE v; DROP TABLE w CASCADE""";
+    nights.run(1, text).succeeded();
+    nights.run(2, text).succeeded();
+
+    for (int day : List.of(1, 2)) {
+      nights.run(day, text.replace("SELECT k FROM w", "SELECT 10 * k AS k FROM w")).succeeded();
+    }
+    assertThat(rows()).containsExactly("10", "20");
+  }
+
   private String restoreToPresent() throws Exception {
     return "ALTER TABLE t RESTORE FOR VERSION AS OF "
         + nights
@@ -295,6 +339,7 @@ final class NightEvidenceTest {
           """
       CREATE TABLE draft AS SELECT 2 AS k; ALTER TABLE draft RENAME TO slaes | slaes | sales | sales
       CREATE SCHEMA s; CREATE TABLE s.a AS SELECT 1; ALTER SCHEMA s RENAME TO live | ALTER SCHEMA | CREATE TABLE s.b AS SELECT 2; ALTER SCHEMA | live.b
+      CREATE SCHEMA s; CREATE TABLE s.a AS SELECT 2; CREATE TABLE r AS TABLE s.a; DROP SCHEMA s CASCADE | s.a | s.b | r
       CREATE TEMP TABLE a AS SELECT 1 AS k; ALTER TABLE a RENAME TO b; CREATE TABLE r AS SELECT k FROM b | SELECT k | SELECT 2 * k | r
       """)
   void aCorrectionAroundARenameDoesNotFail(String text, String from, String to, String table)

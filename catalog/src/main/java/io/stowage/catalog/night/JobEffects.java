@@ -8,6 +8,7 @@ import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.catalog.nightrecord.TouchedUnits;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.PrivateCopyEditor;
@@ -91,7 +92,11 @@ record JobEffects(
                 .filter(
                     old ->
                         old.reads().entrySet().containsAll(reads.entrySet())
-                            && old.inputs().listing().equals(inputs.listing()))
+                            && old.inputs().listing().equals(inputs.listing())
+                            && old.inputs()
+                                .moment()
+                                .map(StepMoment::seed)
+                                .equals(inputs.moment().map(StepMoment::seed)))
                 .isPresent();
     for (String name : Sets.filter(written, it -> !NameWrite.isOutside(it))) {
       NameWrite write = writeTo(name, changes, reads.containsKey(name), transaction);

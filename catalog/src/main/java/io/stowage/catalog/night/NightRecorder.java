@@ -128,6 +128,9 @@ public final class NightRecorder {
                       change, version.orElseThrow(), StepLabel.of(job.submission()).isPresent());
       changing.put(name, comingChange(job, name, extent.get(), units, false));
     }
+    if (change instanceof TableChange.Drop) {
+      noteTakenBack(name, NameWrite.DROPPED);
+    }
   }
 
   /** Likewise, but the command may yet fail. It throws if a mend's branch cannot be published. */
@@ -161,10 +164,17 @@ public final class NightRecorder {
           command instanceof SchemaCommand.RenameObject
               || command instanceof SchemaCommand.UndropTable);
       if (command instanceof SchemaCommand.RestoreTable(String name, String source, _)) {
-        changing.computeIfPresent(
-            name,
-            (_, change) -> change.restoring(new ReceiptWriter(names).restoredStateOf(source)));
+        noteTakenBack(name, new ReceiptWriter(names).stateOfPast(source));
+      } else if (command instanceof SchemaCommand.DropObjects
+          || command instanceof SchemaCommand.PurgeTables) {
+        List.copyOf(changing.keySet()).forEach(name -> noteTakenBack(name, NameWrite.DROPPED));
       }
+    }
+  }
+
+  private void noteTakenBack(String name, String state) {
+    if (new ReceiptWriter(timelines.published()).recordsRestores()) {
+      changing.computeIfPresent(name, (_, change) -> change.restoring(state));
     }
   }
 

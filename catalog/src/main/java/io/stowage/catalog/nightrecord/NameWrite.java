@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  *     it replaced
  * @param original the published states between which it was made, if a mend has carried it over
  * @param replacedDefinition of the view or schema that had the name, since no history keeps that
- * @param restored the state to which a RESTORE has taken the table back, or else empty
+ * @param restored the state to which a RESTORE has taken the table back, {@link #DROPPED}, or else
+ *     empty
  */
 public record NameWrite(
     long at,
@@ -33,6 +34,9 @@ public record NameWrite(
     Optional<StateChange> original,
     ByteString replacedDefinition,
     String restored) {
+  /** What a DROP has as its {@code restored}, by which it differs from a RENAME. */
+  public static final String DROPPED = "dropped";
+
   /** The position after all writes. */
   public static final long END = Long.MAX_VALUE;
 
@@ -45,7 +49,7 @@ public record NameWrite(
   /** The states on both sides of a write. */
   public record StateChange(String before, String after) {}
 
-  /** Any write but a RESTORE. */
+  /** Any write but a RESTORE or a DROP. */
   public NameWrite(
       long at,
       WriteAuthor author,

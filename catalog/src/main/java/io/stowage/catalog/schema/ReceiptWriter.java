@@ -48,10 +48,14 @@ public record ReceiptWriter(Namespace names) {
         .orElseGet(() -> stateOfObject(name));
   }
 
-  /** The state that a RESTORE from a past version brings back. It is empty if none is kept. */
-  public String restoredStateOf(String source) {
+  /** Whether the record of nights tells of a RESTORE or a DROP as such. */
+  public boolean recordsRestores() {
+    return names.objects().history().recordsRestores();
+  }
+
+  /** That of a past version. It is empty if none is kept. */
+  public String stateOfPast(String source) {
     return PastTableName.parse(source)
-        .filter(_ -> names.objects().history().recordsRestores())
         .flatMap(new PastTableReader(names.objects(), UserIdentity.ADMIN)::entryOf)
         .map(ReceiptWriter::stateOf)
         .orElse("");

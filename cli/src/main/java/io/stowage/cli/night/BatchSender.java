@@ -13,7 +13,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
-import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -98,10 +97,8 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
             job.settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
         call(branch, batch.before().get(step));
         long rows = branch.run(job, receiptOf(step));
-        // The tag of an ALTER TABLE has no count, and a branch has no key to look it up by.
-        boolean isCounted =
-            step.job().statements().stream()
-                .noneMatch(SqlStatement.ReplaceSubpartition.class::isInstance);
+        // A branch has no key by which to look a count up.
+        boolean isCounted = step.job().statements().stream().noneMatch(StatementEffect::hasNoCount);
         results.put(step, isCounted ? done(rows, start) : done("replaced", start));
       }
       branch.prepare(

@@ -6,6 +6,7 @@ import io.stowage.model.schema.WriteExtent;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Keeps the steps of a night agreed on whether somebody's write is an input. If one reads its rows,
@@ -63,6 +64,50 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
                           Optional.empty())));
     }
     return false;
+  }
+
+  /** Late rows cannot be shown to a reader that comes before the night's change of the columns. */
+  void requireNoneAfterRedefinition() {
+    for (NightMember reader : timeline.users) {
+      if (reader.own.isPresent()
+          && reader.isDone()
+          && !decisions.heldBack.containsKey(reader)
+          && reader.plan.queried().contains(timeline.name)
+          && !timeline.isWrittenBy(reader)
+          && missesRows(timeline.pointOf(reader), reader.doneAt())) {
+        var why =
+            new Staleness(
+                Staleness.Cause.EDITED, timeline.name, "rows have come since the night altered it");
+        decisions.obstacles.add(new MendDecisions.Obstacle(reader, why, Optional.empty()));
+      }
+    }
+  }
+
+  private boolean missesRows(int point, long doneAt) {
+    int end = timeline.slots.size();
+    List<NameWrite> ofSeries =
+        timeline.slots.stream()
+            .skip(point)
+            .filter(slot -> slot.author() != WantedTimeline.Author.OTHER)
+            .flatMap(slot -> slot.write().stream())
+            .toList();
+    if (ofSeries.stream().noneMatch(NameWrite::redefines)
+        || ofSeries.stream()
+            .anyMatch(
+                it ->
+                    it.startsAfresh()
+                        || NameWrite.idIn(it.after()) != NameWrite.idIn(it.before()))) {
+      return false;
+    }
+    Set<Long> written =
+        ofSeries.stream()
+            .filter(it -> !it.redefines())
+            .flatMap(it -> it.units().all().stream())
+            .collect(Collectors.toSet());
+    return timeline
+        .othersWritesSince(doneAt, point, end)
+        .filter(LateRows::onlyChangesRows)
+        .anyMatch(it -> !TouchedUnits.overlap(written, it.units().all()));
   }
 
   private boolean edits(NightMember step) {

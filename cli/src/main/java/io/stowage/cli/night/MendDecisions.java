@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.StepId;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -68,6 +69,10 @@ final class MendDecisions {
     return step.own.isEmpty()
         && (step.id.night() == series.own().id()
             || !backfilled.contains(series.nameOf(step.id.night())));
+  }
+
+  boolean isLate(String name, NameWrite write) {
+    return lateRows.contains(new Position(name, write.at()));
   }
 
   NightMember rootOf(NightMember step) {

@@ -133,6 +133,7 @@ final class MendPlanner {
     renamed.requireNoNewMembers();
     if (request.followsChanges()) {
       renamed.requireInputsUnchanged();
+      timelines.values().forEach(it -> new LateRows(it, decisions).requireNoneAfterRedefinition());
     }
     if (!decisions.obstacles.stream().filter(this::insist).toList().isEmpty()) {
       return false;

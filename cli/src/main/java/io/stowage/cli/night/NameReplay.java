@@ -9,12 +9,9 @@ import io.stowage.catalog.nightrecord.TouchedUnits;
 import io.stowage.model.schema.WriteExtent;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementExtents;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -163,7 +160,13 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
           Staleness.Cause.UNREPEATABLE, name(), "it is of the night " + series.nameOf(night));
     }
     long job = write.author().job();
-    return new Staleness(Staleness.Cause.EDITED, name(), job == 0 ? "" : "job " + job);
+    return new Staleness(
+        Staleness.Cause.EDITED,
+        name(),
+        job == 0
+            ? ""
+            : "job %d, outside this night, has changed its %s"
+                .formatted(job, write.redefines() ? "definition" : "rows"));
   }
 
   private void requireCarry(int start, int point) {
@@ -248,7 +251,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
   }
 
   /** Whether anybody gets to see the rows of a write that is carried. */
-  private boolean movesRows(int point, List<NightMember> running) {
+  boolean movesRows(int point, List<NightMember> running) {
     int end =
         IntStream.range(point, slots().size())
             .filter(timeline::shields)
@@ -261,7 +264,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
   /**
    * The units to put back for a step that only reads the name. Empty if their version is not kept.
    */
-  private Optional<Set<Long>> unitsForReader(int point, NightMember reader) {
+  Optional<Set<Long>> unitsForReader(int point, NightMember reader) {
     Set<Long> units =
         timeline.needsFormerInputs(reader)
             ? WantedTimeline.unitsOf(slots().stream().skip(point))
@@ -279,7 +282,7 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
   }
 
   /** Likewise for the writes from a point on, up to the next that shields the rest. */
-  private Optional<Set<Long>> unitsForWriter(int start) {
+  Optional<Set<Long>> unitsForWriter(int start) {
     List<WantedTimeline.Slot> rest = slots().subList(start, slots().size());
     if (timeline.oldestFrom(start).isEmpty()) {
       return Optional.of(Set.of());
@@ -406,109 +409,14 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
         .toList();
   }
 
-  /**
-   * Gives each step of a branch the calls that come before it, and returns those that come last.
-   *
-   * @param mayBeTaken whether an earlier step may have had the table put back under a former name
-   */
-  List<NightCall> callsFor(
-      Set<NightMember> branch, boolean mayBeTaken, BiConsumer<NightMember, NightCall> before) {
-    List<NightMember> running = runningUsers().stream().filter(branch::contains).toList();
-    boolean rewrites = connectedSteps().stream().anyMatch(branch::contains);
-    List<NightCall> due = new ArrayList<>();
-    Consumer<NightMember> send =
-        step -> {
-          due.forEach(call -> before.accept(step, call));
-          due.clear();
-        };
-    boolean isOpen = false;
-    boolean isChanged = false;
-    boolean isRewound = false;
-    // That of the step which has made the branch's latest write, unless one was carried after it.
-    Optional<Long> lastNight = Optional.empty();
-    for (int point = 0; point <= slots().size(); point++) {
-      long position = timeline.positionOf(point);
-      for (NightMember reader : readersAt(point, running)) {
-        Optional<String> shown = new ReplayedRead(timeline, reader, series).versionToShow();
-        if (shown.isPresent()) {
-          due.add(new NightCall.ShowVersion(name(), shown.get()));
-          isRewound = true;
-        } else if (!isChanged) {
-          Set<Long> units = unitsForReader(point, reader).orElseThrow();
-          if (isRewound
-              || (timeline.stateAt(point).equals(timeline.present)
-                  ? mayBeTaken
-                  : reader.usesRowsOf(name()) || !units.isEmpty())) {
-            due.add(new NightCall.Rewind(name(), position, units, isOpen ? timeline.revision : ""));
-            isRewound = true;
-          }
-        }
-        send.accept(reader);
-      }
-      if (point == slots().size()) {
-        break;
-      }
-      WantedTimeline.Slot slot = slots().get(point);
-      Optional<NightMember> step = slot.step().filter(running::contains);
-      if (!isChanged
-          && (step.isPresent()
-              || (rewrites && timeline.isActive(slot) && position != NameWrite.END))) {
-        if (isRewound || mayBeTaken || position != NameWrite.END) {
-          due.add(
-              new NightCall.Rewind(
-                  name(), position, unitsForWriter(point).orElseThrow(), timeline.revision));
-          isRewound = true;
-          isOpen = true;
-        }
-        isChanged = true;
-      }
-      if (isOpen
-          && isChanged
-          && (step.isPresent() || slot.write().isPresent())
-          && slot.author() != WantedTimeline.Author.UNDONE) {
-        long night =
-            step.map(it -> it.id).orElseGet(() -> slot.write().orElseThrow().step()).night();
-        if (lastNight.filter(it -> it != night).isPresent()) {
-          due.add(new NightCall.KeepVersion(name()));
-        }
-      }
-      if (step.isPresent()) {
-        send.accept(step.get());
-        // A ledger's COPY may never load its files again, so it counts as a night of its own.
-        lastNight = Optional.of(step.get().hasLedger() ? -1 : step.get().id.night());
-      } else if (isOpen
-          && slot.write().isPresent()
-          && slot.author() != WantedTimeline.Author.UNDONE) {
-        isChanged &= !timeline.shields(point);
-        lastNight = Optional.empty();
-        addCarry(due, slot.write().get().at(), isChanged && movesRows(point, runningUsers()));
-      }
-    }
-    if (isOpen && !isChanged) {
-      due.add(new NightCall.Rewind(name(), NameWrite.END, Set.of(), timeline.revision));
-    }
-    return due;
-  }
-
-  private void addCarry(List<NightCall> due, long position, boolean movesRows) {
-    List<Long> writes = new ArrayList<>(List.of(position));
-    if (!due.isEmpty()
-        && due.getLast() instanceof NightCall.Carry last
-        && last.movesRows() == movesRows) {
-      writes.addAll(0, last.writes());
-      due.removeLast();
-    }
-    due.add(new NightCall.Carry(name(), writes, movesRows));
-  }
-
-  private List<NightMember> readersAt(int point, List<NightMember> running) {
+  List<NightMember> readersAt(int point, List<NightMember> running) {
     return running.stream()
         .filter(user -> !timeline.isWrittenBy(user) && timeline.pointOf(user) == point)
         .toList();
   }
 
   /** One that reads the name as it is needs nothing. */
-  private List<NightMember> runningUsers() {
+  List<NightMember> runningUsers() {
     return timeline.users.stream()
         .filter(
             user ->

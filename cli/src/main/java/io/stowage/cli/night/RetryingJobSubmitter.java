@@ -283,7 +283,7 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
         Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key, receipt);
         sent = true;
         long rows = send(connection, job);
-        return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition
+        return StatementEffect.hasNoCount(job.statements().getFirst())
             ? rowsWrittenUnder(key)
             : rows;
       } catch (SQLException e) {
@@ -311,18 +311,26 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
   }
 
   boolean hasJobUnder(List<String> keys) {
-    return figureUnder(keys, "count(*)") > 0;
+    return ask(connection -> figureOn(connection, keys, "count(*)")) > 0;
   }
 
-  /** The tag of an ALTER TABLE has no count. */
+  /** For a statement whose tag has no count. */
   private long rowsWrittenUnder(String key) {
     return figureUnder(List.of(key), "max(output_rows)");
   }
 
   /** An aggregate of the user's jobs under some keys, or zero if the cluster does not answer. */
   private long figureUnder(List<String> keys, String aggregate) {
-    try (Connection connection = coordinators.connect();
-        Statement statement = connection.createStatement();
+    try (Connection connection = coordinators.connect()) {
+      return figureOn(connection, keys, aggregate);
+    } catch (SQLException _) {
+      return 0;
+    }
+  }
+
+  private static long figureOn(Connection connection, List<String> keys, String aggregate)
+      throws SQLException {
+    try (Statement statement = connection.createStatement();
         ResultSet row =
             statement.executeQuery(
                 "SELECT %s FROM system.jobs WHERE user_name = session_user AND job_key IN (%s)"
@@ -330,8 +338,6 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
                         aggregate,
                         String.join(", ", Lists.transform(keys, SqlQuoting::literal))))) {
       return row.next() ? row.getLong(1) : 0;
-    } catch (SQLException _) {
-      return 0;
     }
   }
 

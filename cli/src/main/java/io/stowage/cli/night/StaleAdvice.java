@@ -71,6 +71,9 @@ final class StaleAdvice {
     if (why.cause() == Staleness.Cause.GONE) {
       return step.job().isWrite() ? " and lose the rows that came from what is gone" : "";
     }
+    if (why.detail().equals(Staleness.DROPPED)) {
+      return "";
+    }
     if (NameWrite.isOutside(name)) {
       return step.job().writesOutside()
           ? " and replace all that the job's target holds"

@@ -12,6 +12,9 @@ record Staleness(Staleness.Cause cause, String name, String detail) {
   /** Stands for all of a step's external inputs. */
   static final String FILES = ".files";
 
+  /** The detail of an edit that has left no rows. */
+  static final String DROPPED = "it has been dropped";
+
   /** There are no others. */
   enum Cause {
     EDITED("somebody else has edited %s, which would have to be put back"),

@@ -117,6 +117,11 @@ enum StatementEffect {
         && create.isRefresh();
   }
 
+  /** Whether it writes rows, and its command tag does not say how many. */
+  static boolean hasNoCount(SqlStatement statement) {
+    return statement instanceof SqlStatement.ReplaceSubpartition || refreshes(statement);
+  }
+
   static boolean drops(SqlStatement statement) {
     return statement instanceof SqlStatement.DropTable
         || (statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)

@@ -64,10 +64,11 @@ record StepBatcher(
                   batch
                       .last()
                       .addAll(
-                          replay.callsFor(
-                              Set.copyOf(batch.members()),
-                              isRenamed && batch.members().size() > 1,
-                              batch.before()::put)));
+                          new BranchCalls(replay)
+                              .callsFor(
+                                  Set.copyOf(batch.members()),
+                                  isRenamed && batch.members().size() > 1,
+                                  batch.before()::put)));
     }
     return batches;
   }

@@ -130,7 +130,7 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a receipt names its export before that is published. */
   public static final int RECORDED_EXPORTS_VERSION = 8;
 
-  /** From this version on, the record of nights tells to which state a RESTORE has gone back. */
+  /** From this version on, the record of nights tells a RESTORE and a DROP from other changes. */
   public static final int RECORDED_RESTORES_VERSION = 9;
 
   /** The cluster version from which the catalog writes an audit. */

@@ -7,14 +7,16 @@ import io.stowage.acceptance.cluster.ExternalProcessRun;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.cli.StowageMain;
 import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.night.AbsentJobs;
+import io.stowage.cli.night.EarlierReleases;
 import io.stowage.cli.night.FileOrder;
+import io.stowage.cli.night.JobFile;
 import io.stowage.cli.night.JobFileParser;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.NightFiles;
 import io.stowage.cli.night.NightRun;
 import io.stowage.cli.night.RerunRequest;
 import io.stowage.cli.night.RetryingJobSubmitter;
-import io.stowage.cli.night.ScriptJob;
-import io.stowage.cli.night.ScriptParameters;
 import io.stowage.gateway.console.WebConsoleServer;
 import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -114,12 +116,16 @@ final class CommandTestbed implements AutoCloseable {
    */
   static List<JobEndState> runNight(String url, String night, Consumer<String> lines)
       throws SQLException {
-    return runNight(url, "monday", JobFileParser.parse("f", "/f", night), lines);
+    return runNight(
+        url,
+        "monday",
+        List.of(new JobFile("/f", "/f", Map.of(), JobFileParser.parse("f", "/f", night))),
+        lines);
   }
 
   /** It gives up at once if the cluster is out of reach. */
   static List<JobEndState> runNight(
-      String url, String name, List<ScriptJob> jobs, Consumer<String> lines) throws SQLException {
+      String url, String name, List<JobFile> files, Consumer<String> lines) throws SQLException {
     var output =
         new NightRun.NightOutput() {
           @Override
@@ -136,20 +142,21 @@ final class CommandTestbed implements AutoCloseable {
         new RetryingJobSubmitter(
             new CoordinatorConnector(List.of(URI.create(url))), Duration.ZERO)) {
       return new NightRun(
-              name, jobs, new RerunRequest(FileOrder.GIVEN, List.of(), true), 1, submitter, output)
+              name,
+              new NightFiles(files, AbsentJobs.UNSTATED),
+              new RerunRequest(FileOrder.GIVEN, List.of(), true),
+              1,
+              submitter,
+              new EarlierReleases(submitter)::haveRun,
+              output)
           .run();
     }
   }
 
-  static List<ScriptJob> jobsIn(List<Path> files, Map<String, String> parameters)
-      throws IOException {
-    List<ScriptJob> jobs = new ArrayList<>();
+  static List<JobFile> jobsIn(List<Path> files, Map<String, String> parameters) throws IOException {
+    List<JobFile> jobs = new ArrayList<>();
     for (Path file : files) {
-      jobs.addAll(
-          JobFileParser.parse(
-              file.toString(),
-              file.toRealPath().toString(),
-              ScriptParameters.fill(file.toString(), Files.readString(file), parameters)));
+      jobs.add(JobFile.of(file, Files.readString(file), parameters));
     }
     return jobs;
   }

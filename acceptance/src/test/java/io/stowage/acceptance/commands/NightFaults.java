@@ -3,7 +3,7 @@ package io.stowage.acceptance.commands;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.cluster.ExternalProcessRun;
-import io.stowage.cli.night.ScriptJob;
+import io.stowage.cli.night.JobFile;
 import io.stowage.model.error.StowageException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -65,7 +65,7 @@ final class NightFaults {
   }
 
   /** Runs a night that may be killed after some messages, as is its coordinator's connection. */
-  void maybeKill(String night, List<ScriptJob> jobs) throws IOException {
+  void maybeKill(String night, List<JobFile> jobs) throws IOException {
     if (random.nextInt(3) == 0) {
       try (var proxy = new CuttingProxy(true)) {
         var _ =

@@ -173,7 +173,7 @@ final class NightRecordTest {
             + "REFRESH MATERIALIZED VIEW m; REFRESH MATERIALIZED VIEW m";
     for (int added : List.of(10, 20)) {
       for (int day = 1; day <= days; day++) {
-        run(day, night, "--param=N=" + added).succeeded();
+        run(day, night, "--param=N=" + added, "--absent=undo").succeeded();
       }
     }
 

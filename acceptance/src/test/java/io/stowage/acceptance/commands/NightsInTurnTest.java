@@ -358,7 +358,8 @@ final class NightsInTurnTest {
 
   private ExternalProcessRun report(int day) throws IOException {
     Path file = Files.writeString(folder.resolve("report.sql"), TOTAL + "s");
-    return cluster.stowage("run", "--night=day" + day, "--param=DAY=2027-01-0" + day, file);
+    return cluster.stowage(
+        "run", "--night=day" + day, "--param=DAY=2027-01-0" + day, "--absent=keep", file);
   }
 
   private ExternalProcessRun run(String text, Stream<String> options) throws IOException {

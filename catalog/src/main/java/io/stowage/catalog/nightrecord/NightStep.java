@@ -21,6 +21,9 @@ public record NightStep(
   public static final String FAILED = "failed";
   public static final String UNKNOWN = "unknown";
 
+  /** It has been corrected or removed, and not just left out of a command. */
+  public static final String WITHDRAWN = "withdrawn";
+
   /**
    * What the files say.
    *
@@ -30,6 +33,7 @@ public record NightStep(
    * @param queried those of them whose rows it may use
    * @param firstRun the first that listed it, as {@code lastRun} is the last
    * @param expectedMs zero unless it, or its like in an earlier night, has run
+   * @param source empty if cluster version 8 has listed it
    */
   public record StepPlan(
       String file,
@@ -41,7 +45,22 @@ public record NightStep(
       List<String> queried,
       long firstRun,
       long lastRun,
-      long expectedMs) {}
+      long expectedMs,
+      Optional<StepSource> source) {}
+
+  /**
+   * For what a step has run.
+   *
+   * @param parameters a hash of the value of each that its file has
+   * @param isUnknown if cluster version 8 has run it, perhaps for other parameters
+   */
+  public record StepSource(Map<String, Long> parameters, boolean isUnknown) {
+    public static final StepSource UNKNOWN = new StepSource(Map.of(), true);
+
+    public StepSource {
+      parameters = Collections.unmodifiableMap(new TreeMap<>(parameters));
+    }
+  }
 
   /** {@code inDoubt} while an output outside the cluster may exist, and nobody has seen it. */
   public record StepProgress(

@@ -1,5 +1,6 @@
 package io.stowage.cli.command;
 
+import io.stowage.cli.night.AbsentJobs;
 import io.stowage.cli.night.FileOrder;
 import io.stowage.cli.night.RerunRequest;
 import io.stowage.cli.night.RetryingJobSubmitter;
@@ -67,6 +68,24 @@ final class NightOptions {
       description =
           "Whether a job reads a table before a later file creates or replaces it, or waits for that file.")
   @Nullable String order;
+
+  @Option(
+      names = "--absent",
+      paramLabel = "undo|keep",
+      description =
+          "For the jobs that the --night has done and the command lacks: whether other files or parameters correct them, or their work stays.")
+  @Nullable String absent;
+
+  AbsentJobs absentJobs() {
+    return switch (absent) {
+      case null -> AbsentJobs.UNSTATED;
+      case "undo" -> AbsentJobs.UNDO;
+      case "keep" -> AbsentJobs.KEEP;
+      default ->
+          throw new StowageException(
+              SqlState.INVALID_PARAMETER_VALUE, "--absent takes undo or keep");
+    };
+  }
 
   FileOrder order() {
     return switch (order) {

@@ -2,12 +2,12 @@ package io.stowage.cli.command;
 
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
-import io.stowage.cli.night.JobFileParser;
+import io.stowage.cli.night.EarlierReleases;
+import io.stowage.cli.night.JobFile;
 import io.stowage.cli.night.JobGraphRunner.JobEndState;
+import io.stowage.cli.night.NightFiles;
 import io.stowage.cli.night.NightRun;
 import io.stowage.cli.night.RetryingJobSubmitter;
-import io.stowage.cli.night.ScriptJob;
-import io.stowage.cli.night.ScriptParameters;
 import io.stowage.cli.progress.ProgressLine;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,11 +68,13 @@ public final class RunJobFilesCommand extends CliSubcommand {
 
   @Mixin ProgressOption progressOption;
 
+  private Predicate<String> hasRunWithoutRecord = _ -> false;
+
   @Override
   public Integer call() throws IOException, SQLException {
     require(concurrency > 0, "The concurrency must be positive.");
     require(
-        files.stream().map(RunJobFilesCommand::realPath).distinct().count() == files.size(),
+        files.stream().map(JobFile::realPathOf).distinct().count() == files.size(),
         "A file is named twice.");
     require(isNamed() || options.forced.isEmpty(), "With --rerun, name the --night.");
     Map<Path, String> texts = new LinkedHashMap<>();
@@ -80,9 +83,12 @@ public final class RunJobFilesCommand extends CliSubcommand {
     }
     List<NightOptions.BackfillDay> days = options.days();
     // A mistake in the files is reported without a cluster.
-    List<ScriptJob> first = jobsIn(texts, days.stream().findFirst());
+    NightFiles first = jobsIn(texts, days.stream().findFirst());
     try (var submitter = new RetryingJobSubmitter(target.coordinators(), PATIENCE)) {
       options.applyTo(submitter);
+      if (isNamed()) {
+        hasRunWithoutRecord = new EarlierReleases(submitter)::haveRun;
+      }
       if (!days.isEmpty()) {
         return backfill(texts, days, submitter);
       }
@@ -111,7 +117,7 @@ public final class RunJobFilesCommand extends CliSubcommand {
     return spec.commandLine().getParseResult().hasMatchedOption("--night");
   }
 
-  private List<ScriptJob> jobsIn(Map<Path, String> texts, Optional<NightOptions.BackfillDay> day) {
+  private NightFiles jobsIn(Map<Path, String> texts, Optional<NightOptions.BackfillDay> day) {
     Map<String, String> values = new HashMap<>(parameters);
     day.ifPresent(
         it -> {
@@ -121,26 +127,28 @@ public final class RunJobFilesCommand extends CliSubcommand {
               "No file has " + placeholder + ", so every date would do the same.");
           values.put(it.parameter(), it.date());
         });
-    Function<Map.Entry<Path, String>, List<ScriptJob>> parse =
-        file -> {
-          String path = file.getKey().toString();
-          return JobFileParser.parse(
-              path,
-              realPath(file.getKey()).toString(),
-              ScriptParameters.fill(path, file.getValue(), values));
-        };
-    return texts.entrySet().stream()
-        .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), parse))
-        .flatMap(List::stream)
-        .toList();
+    Function<Map.Entry<Path, String>, JobFile> parse =
+        file -> JobFile.of(file.getKey(), file.getValue(), values);
+    return new NightFiles(
+        texts.entrySet().stream()
+            .gather(Gatherers.mapConcurrent(Runtime.getRuntime().availableProcessors(), parse))
+            .toList(),
+        options.absentJobs());
   }
 
   /** Returns whether all its jobs are done. */
-  private boolean runNight(String night, List<ScriptJob> jobs, RetryingJobSubmitter submitter) {
+  private boolean runNight(String night, NightFiles jobs, RetryingJobSubmitter submitter) {
     List<JobEndState> endings;
     try (ProgressLine bar = progressOption.line(spec)) {
       var run =
-          new NightRun(night, jobs, options.request(), concurrency, submitter, outputAbove(bar));
+          new NightRun(
+              night,
+              jobs,
+              options.request(),
+              concurrency,
+              submitter,
+              hasRunWithoutRecord,
+              outputAbove(bar));
       if (options.dryRun) {
         run.rehearse();
         return true;
@@ -188,15 +196,6 @@ public final class RunJobFilesCommand extends CliSubcommand {
           .printf(
               "%d unknown, which may be published yet. To find out, run again with --night %s%n",
               endings.count(JobEndState.UNKNOWN), name);
-    }
-  }
-
-  /** A pipe has no real path, and a missing file is reported when it is read. */
-  private static Path realPath(Path file) {
-    try {
-      return file.toRealPath();
-    } catch (IOException _) {
-      return file.toAbsolutePath().normalize();
     }
   }
 }

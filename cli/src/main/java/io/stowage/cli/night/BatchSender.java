@@ -47,9 +47,7 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
     long start = System.nanoTime();
     Night night = plan.steps().series().own();
     String key =
-        step.job()
-            .key()
-            .filter(_ -> !step.isDone())
+        step.ownKey()
             .orElse("%s/%d.%d/%d".formatted(night.name(), night.id(), night.run(), step.id.step()));
     try {
       noteInputs(step);

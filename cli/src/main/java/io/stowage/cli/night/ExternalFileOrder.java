@@ -67,6 +67,11 @@ final class ExternalFileOrder {
     return before(job).filter(other -> writesFor(job, other) && !writesFor(other, job));
   }
 
+  /** Whether two jobs may write the same files. */
+  boolean shareTarget(int one, int other) {
+    return writesAny(one, targets.getOrDefault(other, List.of()));
+  }
+
   private Stream<Integer> before(int job) {
     return urls.keySet().stream().takeWhile(other -> urls.containsKey(job) && other < job);
   }

@@ -28,7 +28,7 @@ public final class JobFileParser {
   private static final Set<String> FOR_ONE_TRANSACTION = Set.of("local", "transaction");
 
   private final String file;
-  private final String realPath;
+  private final String path;
   private final List<ScriptJob> jobs = new ArrayList<>();
   private final List<SqlStatement> settings = new ArrayList<>();
 
@@ -39,20 +39,20 @@ public final class JobFileParser {
   private int line = 1;
   private int firstLineOfJob;
 
-  private JobFileParser(String file, String realPath) {
+  private JobFileParser(String file, String path) {
     this.file = file;
-    this.realPath = realPath;
+    this.path = path;
   }
 
   /**
    * The jobs in a file's text.
    *
    * @param file as the user named it
-   * @param realPath the same however the user named it
+   * @param path see {@link JobFile#path}
    */
-  public static List<ScriptJob> parse(String file, String realPath, String text) {
+  public static List<ScriptJob> parse(String file, String path, String text) {
     try {
-      return new JobFileParser(file, realPath).jobsIn(text);
+      return new JobFileParser(file, path).jobsIn(text);
     } catch (StowageException e) {
       throw new StowageException(e.state(), file + ": " + e.getMessage(), e);
     }
@@ -135,9 +135,9 @@ public final class JobFileParser {
     jobs.add(
         new ScriptJob(
             file,
-            realPath,
+            path,
             firstLineOfJob,
-            wordsOf("", pending),
+            wordsOf(pending),
             List.copyOf(pending),
             List.copyOf(settings),
             key));
@@ -146,8 +146,8 @@ public final class JobFileParser {
     key = Optional.empty();
   }
 
-  static String wordsOf(String start, List<SqlStatement> statements) {
-    Hasher hasher = Hashing.murmur3_128().newHasher().putString(start, UTF_8);
+  static String wordsOf(List<SqlStatement> statements) {
+    Hasher hasher = Hashing.murmur3_128().newHasher();
     for (SqlStatement statement : statements) {
       for (SqlToken token : TokenCursor.of(statement.text()).takeUntil(_ -> false)) {
         hasher.putString(token.kind().name(), UTF_8);

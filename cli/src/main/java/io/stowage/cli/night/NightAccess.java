@@ -183,7 +183,7 @@ final class NightAccess {
   }
 
   private static String wordsOf(SqlStatement statement) {
-    return JobFileParser.wordsOf("", List.of(statement));
+    return JobFileParser.wordsOf(List.of(statement));
   }
 
   boolean queries(int job, String object) {

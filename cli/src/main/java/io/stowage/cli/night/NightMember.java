@@ -169,6 +169,24 @@ final class NightMember {
     return changesOf(name).stream().map(StatementExtents::of).allMatch(List.of(extents)::contains);
   }
 
+  boolean onlyRemoves(String name) {
+    return !changesOf(name).isEmpty() && changesOf(name).stream().allMatch(StatementEffect::drops);
+  }
+
+  /**
+   * The key that its file gives it. A key has one outcome, so it serves only until this night has
+   * had a job under it.
+   */
+  Optional<String> ownKey() {
+    boolean isSpent =
+        isDone()
+            || recorded
+                .map(NightStep::progress)
+                .filter(it -> it.job() != 0 && !it.inDoubt())
+                .isPresent();
+    return job().key().filter(_ -> !isSpent);
+  }
+
   /** Whether it begins by replacing all rows of a table, which may exist. */
   boolean overwrites(String name) {
     return !plan.queried().contains(name)

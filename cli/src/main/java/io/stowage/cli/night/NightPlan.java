@@ -1,5 +1,6 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Sets;
@@ -12,6 +13,7 @@ import io.stowage.model.schema.ObjectNames;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -29,9 +31,19 @@ record NightPlan(
     MendDecisions decisions,
     OutsideEffects outside,
     List<Batch> batches,
-    Set<NightMember> correctedIndexes) {
+    Set<NightMember> correctedIndexes,
+    Listing listing) {
   /** The time of a job that has never run. */
   private static final long USUAL_MILLIS = 1000;
+
+  /**
+   * @param isRecorded false if the command may not be meant for this night, which then stays as it
+   *     is
+   * @param notices on the work of the steps that the command lacks
+   */
+  record Listing(boolean isRecorded, List<String> notices) {
+    static final Listing NOTHING = new Listing(false, List.of());
+  }
 
   /**
    * Steps that are published together, or one step.
@@ -59,26 +71,65 @@ record NightPlan(
       Multiset<MendDecisions.Position> refusals,
       RetryingJobSubmitter cluster,
       int concurrency) {
-    var decisions = new MendDecisions(refusals);
-    boolean hasRecord =
-        !steps.series().ownSteps().isEmpty() || steps.series().fromOwnOn().size() > 1;
-    var outside = new OutsideEffects(steps, decisions, cluster);
     Set<NightMember> forced = forcedAmong(steps.members(), request.forced());
     forced.removeIf(step -> done.contains(step.id));
-    List<NameReplay> replays = List.of();
-    if (hasRecord) {
-      if (request.followsChanges()) {
-        outside.listAhead(concurrency);
+    var absent = new AbsentWork(steps);
+    var guard = new RepeatGuard(steps);
+    Map<NightMember, String> doubts = absent.doubts();
+    Map<NightMember, String> stale = absent.usersOfRemovedWork(request.followsChanges());
+    for (NightMember step : request.followsChanges() ? steps.members() : List.<NightMember>of()) {
+      guard.unknownInputsOf(step).ifPresent(reason -> stale.put(step, reason));
+    }
+    while (true) {
+      var decisions = new MendDecisions(refusals);
+      var outside = new OutsideEffects(steps, decisions, cluster);
+      (doubts.isEmpty() ? stale : doubts)
+          .forEach((step, reason) -> decisions.heldBack.put(step, Optional.of(reason)));
+      if (!doubts.isEmpty()) {
+        steps.members().forEach(step -> decisions.heldBack.putIfAbsent(step, Optional.empty()));
+        return of(steps, forced, decisions, outside, List.of(), Listing.NOTHING);
       }
-      replays = new MendPlanner(steps, request, forced, decisions, outside).plan();
-    } else {
+      List<NameReplay> replays = decide(steps, request, forced, decisions, outside, concurrency);
+      int known = stale.size();
+      for (NightMember step : Iterables.filter(steps.members(), decisions::runs)) {
+        guard.doubtOn(step).ifPresent(reason -> doubts.put(step, reason));
+        guard.obstacleTo(step).ifPresent(reason -> stale.putIfAbsent(step, reason));
+      }
+      if (doubts.isEmpty() && stale.size() == known) {
+        return of(steps, forced, decisions, outside, replays, new Listing(true, absent.notices()));
+      }
+    }
+  }
+
+  private static List<NameReplay> decide(
+      NightSteps steps,
+      RerunRequest request,
+      Set<NightMember> forced,
+      MendDecisions decisions,
+      OutsideEffects outside,
+      int concurrency) {
+    if (steps.series().ownSteps().isEmpty() && steps.series().fromOwnOn().size() == 1) {
       steps
           .members()
           .forEach(
               step ->
                   decisions.running.put(
                       step, new MendDecisions.Demand("this is its first run", step)));
+      return List.of();
     }
+    if (request.followsChanges()) {
+      outside.listAhead(concurrency);
+    }
+    return new MendPlanner(steps, request, forced, decisions, outside).plan();
+  }
+
+  private static NightPlan of(
+      NightSteps steps,
+      Set<NightMember> forced,
+      MendDecisions decisions,
+      OutsideEffects outside,
+      List<NameReplay> replays,
+      Listing listing) {
     for (NightMember step : Sets.filter(forced, it -> !decisions.runs(it))) {
       String reason =
           Stream.concat(Stream.of(step), steps.members().stream())
@@ -98,7 +149,8 @@ record NightPlan(
         replays.stream()
             .map(NameReplay::timeline)
             .flatMap(WantedTimeline::correctorsOfAttributes)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        listing);
   }
 
   private static Set<NightMember> forcedAmong(List<NightMember> members, List<String> names) {

@@ -23,7 +23,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
-import java.util.stream.IntStream;
+import java.util.function.Predicate;
 
 /**
  * One command's work on one night. It plans, sends the plan, and plans again, until the record
@@ -31,7 +31,6 @@ import java.util.stream.IntStream;
  */
 public final class NightRun {
   private static final int MOST_ROUNDS = 20;
-  private static final int DENSELY_CHECKED_JOBS = 8;
 
   /** A step fails when one thing has overtaken it so often. */
   private static final int MOST_REPEATS = 4;
@@ -45,31 +44,39 @@ public final class NightRun {
   }
 
   private final String name;
+  private final NightFiles given;
   private final List<ScriptJob> jobs;
   private final RerunRequest request;
   private final int concurrency;
   private final RetryingJobSubmitter cluster;
   private final NightOutput output;
+  private final Predicate<String> hasRunWithoutRecord;
   private final List<Long> files;
   private final Multiset<MendDecisions.Position> refusals = ConcurrentHashMultiset.create();
   private final Map<StepId, JobGraphRunner.JobEndState> endings = new LinkedHashMap<>();
   private final Set<StepId> done = new HashSet<>();
   private final Multiset<List<?>> setbacks = HashMultiset.create();
 
+  /** {@code hasRunWithoutRecord} says whether an earlier release has run a night of a name. */
   public NightRun(
       String name,
-      List<ScriptJob> jobs,
+      NightFiles given,
       RerunRequest request,
       int concurrency,
       RetryingJobSubmitter cluster,
+      Predicate<String> hasRunWithoutRecord,
       NightOutput output) {
     this.name = name;
-    this.jobs = jobs;
+    this.given = given;
+    jobs = given.jobs();
     this.request = request;
     this.concurrency = concurrency;
     this.cluster = cluster;
     this.output = output;
-    files = jobs.stream().map(ScriptJob::realPath).distinct().map(InputListing::hashOf).toList();
+    this.hasRunWithoutRecord = hasRunWithoutRecord;
+    files =
+        given.all().stream().flatMap(it -> it.paths().stream()).map(InputListing::hashOf).toList();
+    cluster.askAlsoAs(SessionContext.rolesOf(jobs));
   }
 
   /** Says what a run would do, and changes nothing. */
@@ -85,6 +92,7 @@ public final class NightRun {
             series,
             request);
     plan.steps().turnedFiles().forEach(output::say);
+    plan.listing().notices().forEach(output::say);
     plan.members().forEach(step -> output.say(plan.describe(step)));
     output.say(
         "%d of %d jobs would run as %s"
@@ -122,6 +130,7 @@ public final class NightRun {
     NightPlan plan = plan(night, series, wanted);
     if (round == 1) {
       plan.steps().turnedFiles().forEach(output::say);
+      plan.listing().notices().forEach(output::say);
       output.say("Running %d jobs as %s".formatted(jobs.size(), name));
     }
     plan.members().stream()
@@ -219,7 +228,7 @@ public final class NightRun {
     var steps =
         new NightSteps(
             new NightSeries(cluster, night, series),
-            jobs,
+            given,
             cluster.clusterNames(),
             cluster.icebergTables(),
             wanted.order());
@@ -235,9 +244,7 @@ public final class NightRun {
           "the record of the night %s has expired, so nothing tells what it has done; to run all its jobs anew, give it another name"
               .formatted(name));
     }
-    if (ownIn(series).isEmpty()
-        && !jobs.isEmpty()
-        && cluster.hasJobUnder(keysOfEarlierReleases())) {
+    if (ownIn(series).isEmpty() && hasRunWithoutRecord.test(name)) {
       throw new StowageException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "an earlier release has run the night %s, and kept no record of it; run what is left of it under another name"
@@ -250,19 +257,6 @@ public final class NightRun {
               .formatted(name));
     }
     return series;
-  }
-
-  /**
-   * Those that some of the jobs had up to cluster version 7. Running them again could append twice.
-   */
-  private List<String> keysOfEarlierReleases() {
-    return IntStream.iterate(
-            0, job -> job < jobs.size(), job -> job + 1 + job / DENSELY_CHECKED_JOBS)
-        .mapToObj(jobs::get)
-        .map(
-            job ->
-                "%s/%s-0".formatted(name, JobFileParser.wordsOf(job.realPath(), job.statements())))
-        .toList();
   }
 
   private Optional<Night> ownIn(List<Night> series) {

@@ -1,13 +1,12 @@
 package io.stowage.cli.night;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
-import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightStep;
@@ -24,10 +23,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
@@ -44,12 +43,24 @@ final class NightSteps {
       Pattern.compile(
           "system\\.(audit|audit_status|backups|job_receipts|jobs|load_history|locations|night_steps|nights|nodes|plans|pool_users|pools|repairs|stages|users|worker_load)");
 
+  final AbsentJobs absentJobs;
+
   private final NightSeries series;
   private final List<NightMember> members = new ArrayList<>();
   private final Map<Long, NightMember> byId = new HashMap<>();
   private final Map<Long, NightStep> absent = new HashMap<>();
-  private final ListMultimap<String, NightStep> absentByFile;
-  private final Set<String> presentFiles = new HashSet<>();
+
+  /**
+   * By their files' present paths. Those of files that the command does not name are under none.
+   */
+  private final ListMultimap<String, NightStep> withdrawnByFile;
+
+  private final Supplier<ListMultimap<String, NightMember>> absentByWrite =
+      Suppliers.memoize(this::indexAbsentSteps);
+  private final StepMatcher matcher;
+  private final List<Integer> givenPlaces;
+  private final ListMultimap<String, NightMember> writers = ArrayListMultimap.create();
+  private final ListMultimap<String, NightStep> recordedByFile;
 
   /** The names that the night may take from a view. */
   private final Set<String> redefined = new HashSet<>();
@@ -59,23 +70,16 @@ final class NightSteps {
 
   NightSteps(
       NightSeries series,
-      List<ScriptJob> jobs,
+      NightFiles files,
       ClusterNames names,
       Function<IcebergTableReference, IcebergIdentities.Identity> icebergTables,
       FileOrder order) {
     this.series = series;
-    List<String> digests =
-        jobs.stream().map(job -> job.words() + names.contextOf(job).digestWithoutRole()).toList();
-    SetMultimap<String, String> byFile = LinkedHashMultimap.create();
-    IntStream.range(0, jobs.size())
-        .forEach(job -> byFile.put(jobs.get(job).realPath(), digests.get(job)));
-    var matcher = new StepMatcher(series.ownSteps(), byFile);
-    byFile.keySet().forEach(file -> presentFiles.add(matcher.recordedPathOf(file)));
-    presentFiles.addAll(byFile.keySet());
+    absentJobs = files.absent();
+    matcher = new StepMatcher(series, files, names);
+    List<ScriptJob> jobs = matcher.jobs();
     List<Optional<NightStep>> recorded =
-        IntStream.range(0, jobs.size())
-            .mapToObj(job -> matcher.take(jobs.get(job).realPath(), digests.get(job)))
-            .toList();
+        IntStream.range(0, jobs.size()).mapToObj(matcher::stepOf).toList();
     series.ownSteps().forEach(step -> absent.put(step.id(), step));
     long lastId = absent.keySet().stream().mapToLong(id -> id).max().orElse(0);
     ToLongFunction<String> usualMillis =
@@ -87,6 +91,7 @@ final class NightSteps {
     var graph = JobDependencyGraph.of(jobs, names, icebergTables, order, series::existedBefore);
     turnedFiles = graph.turnedFiles();
     objects = graph.objects();
+    givenPlaces = graph.inOrder();
     List<JobDependencyGraph.JobWithDependencies> nodes = graph.steps();
     for (int given : graph.inOrder()) {
       JobDependencyGraph.JobWithDependencies node = nodes.get(members.size());
@@ -100,8 +105,8 @@ final class NightSteps {
       long run = series.own().run();
       var plan =
           new NightStep.StepPlan(
-              node.job().realPath(),
-              digests.get(given),
+              node.job().path(),
+              matcher.digestOf(given),
               node.job().title(),
               members.size(),
               node.awaited().stream().map(other -> members.get(other).id.step()).sorted().toList(),
@@ -111,7 +116,8 @@ final class NightSteps {
               run,
               old.filter(it -> it.result().isPresent())
                   .map(it -> Math.max(1, it.progress().millis()))
-                  .orElseGet(() -> usualMillis.applyAsLong(node.job().title())));
+                  .orElseGet(() -> usualMillis.applyAsLong(node.job().title())),
+              matcher.sourceOf(given));
       boolean readsSystemTables =
           node.job().isWrite()
               && read.stream()
@@ -131,23 +137,22 @@ final class NightSteps {
       if (node.job().statements().stream().anyMatch(StatementEffect::mayEndView)) {
         redefined.addAll(member.mayWrite());
       }
+      changes.keySet().forEach(name -> writers.put(name, member));
       byId.put(member.id.step(), member);
       absent.remove(member.id.step());
     }
-    absentByFile = Multimaps.index(absent.values(), step -> step.plan().file());
+    Function<NightStep, String> pathOf = step -> matcher.fileOf(step).map(JobFile::path).orElse("");
+    withdrawnByFile = Multimaps.index(withdrawnSteps(), pathOf::apply);
+    recordedByFile = Multimaps.index(series.ownSteps(), pathOf::apply);
     placeLeftOutSteps();
   }
 
   /** Each follows the steps that ran before it and share a name with it. */
   private void placeLeftOutSteps() {
-    Map<String, Long> lastRuns = StepMatcher.lastRunsOf(absent.values());
+
     List<NightStep> leftOut =
         absent.values().stream()
-            .filter(
-                it ->
-                    it.result().isPresent()
-                        && !presentFiles.contains(it.plan().file())
-                        && Objects.equals(lastRuns.get(it.plan().file()), it.plan().lastRun()))
+            .filter(it -> it.result().isPresent() && !matcher.isWithdrawn(it))
             .sorted(Comparator.comparingLong(it -> it.result().orElseThrow().firstDoneAt()))
             .toList();
     ListMultimap<String, NightMember> users = ArrayListMultimap.create();
@@ -192,7 +197,7 @@ final class NightSteps {
     return title -> millis.getOrDefault(title, millis.getOrDefault(tableOf.apply(title), 0L));
   }
 
-  private static boolean isObject(String name) {
+  static boolean isObject(String name) {
     return !(ObjectNames.isProvidedBySystem(name)
         || ObjectNames.isTemporary(name)
         || NameWrite.isOutside(name)
@@ -222,15 +227,72 @@ final class NightSteps {
     return id.night() == series.own().id();
   }
 
-  /** Whether the step has been corrected or removed, while its file is still among the night's. */
+  /** Whether the step has been corrected or removed. See {@link StepMatcher}. */
   boolean isWithdrawn(StepId id) {
-    return absentStep(id).filter(step -> presentFiles.contains(step.plan().file())).isPresent();
+    return absentStep(id).filter(matcher::isWithdrawn).isPresent();
+  }
+
+  List<NightStep> withdrawnSteps() {
+    return absent.values().stream().filter(matcher::isWithdrawn).toList();
+  }
+
+  /** The steps that are done, and that the command does not have. */
+  List<NightMember> absentMembers() {
+    return series.ownSteps().stream()
+        .filter(step -> absent.containsKey(step.id()) && step.result().isPresent())
+        .map(step -> series.recordedMember(new StepId(series.own().id(), step.id()), 0, step))
+        .toList();
+  }
+
+  /** All that the record has under the path of one of the command's files. */
+  List<NightStep> formerStepsOf(String path) {
+    return recordedByFile.get(path);
+  }
+
+  /** The withdrawn steps of its file, and those of former files that have written what it does. */
+  private Stream<NightStep> forerunnersOf(NightMember step) {
+    return Stream.concat(
+        withdrawnByFile.get(step.plan.file()).stream(),
+        withdrawnByFile.get("").stream()
+            .filter(
+                old ->
+                    old.result()
+                        .filter(it -> !Collections.disjoint(it.writes(), step.mayWrite()))
+                        .isPresent()));
+  }
+
+  List<NightMember> writersOf(String name) {
+    return writers.get(name);
+  }
+
+  /** See {@link ScriptObjectUse#changedAheadOf}. */
+  List<String> namesakesAheadOf(NightMember step, String name) {
+    return objects.changedAheadOf(givenPlaces.get(step.plan.position()), name);
+  }
+
+  /** Whether a job counts as done that has run from another file, or for other parameters. */
+  boolean hasStepOfAnotherSource() {
+    return members.stream()
+        .filter(NightMember::isDone)
+        .flatMap(step -> step.recorded.stream())
+        .anyMatch(it -> matcher.fileOf(it).isEmpty() || matcher.hasOtherParameters(it));
+  }
+
+  /** The end of a sentence, if the command's parameters may not be those of a recorded step. */
+  Optional<String> otherParametersOf(NightMember step) {
+    return step.recorded
+        .filter(it -> isOwn(step.id) && matcher.hasOtherParameters(it))
+        .map(matcher::changedParametersOf)
+        .map(
+            names ->
+                names.isEmpty()
+                    ? "with parameters that an earlier release has not recorded"
+                    : "with another value of " + String.join(" and ", names));
   }
 
   /** The objects that such steps have written. */
   List<String> namesOfWithdrawnSteps() {
-    return absent.values().stream()
-        .filter(step -> presentFiles.contains(step.plan().file()))
+    return withdrawnSteps().stream()
         .flatMap(step -> step.result().stream())
         .flatMap(result -> result.writes().stream())
         .filter(NightSteps::isObject)
@@ -243,6 +305,35 @@ final class NightSteps {
     return isWithdrawn(old)
         && !member.isDone()
         && member.plan.firstRun() > absentStep(old).orElseThrow().plan().lastRun();
+  }
+
+  /** The steps that are done, and whose writes a new one may take the place of, oldest first. */
+  List<NightMember> correctedBy(NightMember member) {
+    if (member.isDone()) {
+      return List.of();
+    }
+    return member.mayWrite().stream()
+        .flatMap(name -> absentByWrite.get().get(name).stream())
+        .filter(old -> mayCorrect(member, old.id))
+        .distinct()
+        .sorted(Comparator.comparingLong(NightMember::doneAt))
+        .toList();
+  }
+
+  /** Only a write that is still in its timeline counts, and not one that a mend has undone. */
+  private ListMultimap<String, NightMember> indexAbsentSteps() {
+    ListMultimap<String, NightMember> index = ArrayListMultimap.create();
+    series.read(namesOfWithdrawnSteps());
+    for (NightStep step : absent.values()) {
+      var id = new StepId(series.own().id(), step.id());
+      NightMember old = series.recordedMember(id, 0, step);
+      for (String name : isWithdrawn(id) ? old.mayWrite() : Set.<String>of()) {
+        if (series.timelineOf(name).writes().stream().anyMatch(it -> it.step().equals(id))) {
+          index.put(name, old);
+        }
+      }
+    }
+    return index;
   }
 
   /** A step that the files no longer have keeps its place after the steps that ran before it. */
@@ -258,7 +349,7 @@ final class NightSteps {
             .orElse(unlessDone);
     // A correction has the place of what it corrects.
     Stream<NightStep.StepResult> corrected =
-        absentByFile.get(member.plan.file()).stream()
+        forerunnersOf(member)
             .filter(
                 old -> old.id() != other.step() && old.plan().lastRun() < member.plan.firstRun())
             .flatMap(old -> old.result().stream());
@@ -285,8 +376,7 @@ final class NightSteps {
     Stream<NightStep> earlier =
         step.isDone() || changed.isEmpty()
             ? step.recorded.stream().filter(_ -> !changed.isEmpty())
-            : absentByFile.get(step.plan.file()).stream()
-                .filter(old -> !Collections.disjoint(old.plan().names(), changed));
+            : forerunnersOf(step).filter(old -> !Collections.disjoint(old.plan().names(), changed));
     Stream<String> recorded =
         earlier
             .flatMap(old -> old.result().stream())

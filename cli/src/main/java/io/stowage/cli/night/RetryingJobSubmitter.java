@@ -1,10 +1,9 @@
 package io.stowage.cli.night;
 
-import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.Lists;
-import com.google.common.collect.Multimap;
+import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.codec.NightCallCodec;
+import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.nightrecord.NightCall;
 import io.stowage.catalog.nightrecord.NightReply;
@@ -16,7 +15,6 @@ import io.stowage.coordinator.request.KeyMismatchException;
 import io.stowage.coordinator.request.RowsNotKeptException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.schema.ObjectNames;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.SqlStatement.Select;
 import java.io.IOException;
@@ -28,15 +26,13 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BinaryOperator;
 import org.postgresql.PGConnection;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -45,6 +41,7 @@ import org.postgresql.util.ServerErrorMessage;
  * until each has an outcome.
  */
 public final class RetryingJobSubmitter implements AutoCloseable {
+  private static final String NO_ROLE = "none";
   private static final long LONGEST_PAUSE_MILLIS = 5000;
   private static final Duration PAUSE_BETWEEN_QUESTIONS = Duration.ofSeconds(1);
 
@@ -57,6 +54,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
 
   private final List<String> defaults = new ArrayList<>();
+  private List<String> roles = List.of();
 
   /** Fails at once if the cluster is out of reach from the start. */
   public RetryingJobSubmitter(CoordinatorConnector coordinators, Duration patience)
@@ -66,51 +64,48 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     idle.add(coordinators.connect());
   }
 
-  ClusterNames clusterNames() {
-    return ask(RetryingJobSubmitter::clusterNames);
+  /** A login that does not inherit its roles may know of a night's tables only in those. */
+  void askAlsoAs(List<String> wanted) {
+    roles =
+        wanted.stream()
+            .filter(
+                role ->
+                    ask(
+                        connection -> {
+                          try {
+                            actAs(connection, role);
+                            return true;
+                          } catch (SQLException e) {
+                            if (SqlErrorClassifier.isWorthRetrying(e)) {
+                              throw e;
+                            }
+                            // The jobs that set it fail with the same error.
+                            return false;
+                          }
+                        }))
+            .toList();
   }
 
-  private static ClusterNames clusterNames(Connection connection) throws SQLException {
+  private static void actAs(Connection connection, String role) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.execute("RESET ALL; RESET ROLE");
-      Multimap<String, String> inputs = ArrayListMultimap.create();
-      try (ResultSet rows =
-          statement.executeQuery("SELECT view_name, input FROM system.view_inputs")) {
-        while (rows.next()) {
-          inputs.put(rows.getString(1), rows.getString(2));
-        }
-      }
-      Set<String> views = new HashSet<>();
-      try (ResultSet rows = statement.executeQuery("SELECT name FROM system.views")) {
-        while (rows.next()) {
-          views.add(rows.getString(1));
-        }
-      }
-      try (ResultSet rows =
-          statement.executeQuery(
-              "SELECT nspname, proname FROM pg_catalog.pg_proc p JOIN pg_catalog.pg_namespace n ON n.oid = pronamespace")) {
-        while (rows.next()) {
-          views.add(
-              ObjectNames.of(rows.getString(1), rows.getString(2) + ObjectNames.FUNCTION_MARK));
-        }
-      }
-      Map<String, String> texts = new HashMap<>();
-      try (ResultSet rows =
-          statement.executeQuery(
-"""
-SELECT nspname, relname, pg_get_viewdef(c.oid)
-FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) {
-        while (rows.next()) {
-          texts.put(ObjectNames.of(rows.getString(1), rows.getString(2)), rows.getString(3));
-        }
-      }
-      try (ResultSet path = statement.executeQuery("SHOW search_path")) {
-        path.next();
-        return new ClusterNames(
-            connection.getMetaData().getUserName(), path.getString(1), inputs, views, texts);
-      }
+      statement.execute("RESET ALL; SET role = " + SqlQuoting.literal(role));
     }
+  }
+
+  private <T> T askAs(String role, Question<T> question) {
+    return ask(
+        connection -> {
+          actAs(connection, role);
+          return question.askOn(connection);
+        });
+  }
+
+  ClusterNames clusterNames() {
+    ClusterNames names = askAs(NO_ROLE, ClusterNames::readOn);
+    for (String role : roles) {
+      names = names.with(askAs(role, ClusterNames::readOn));
+    }
+    return names;
   }
 
   IcebergIdentityLookup icebergTables() {
@@ -129,6 +124,15 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
 
   /** A run begins under the settings that all its jobs get. */
   NightReply call(NightCall call) {
+    if (call instanceof NightCall.ReadTimelines
+        || call instanceof NightCall.CanRewind
+        || call instanceof NightCall.CanCarry) {
+      NightReply reply = askAs(NO_ROLE, connection -> call(connection, call));
+      for (String role : roles) {
+        reply = fullerOf(reply, askAs(role, connection -> call(connection, call)));
+      }
+      return reply;
+    }
     return ask(
         connection ->
             call(
@@ -136,6 +140,19 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
                     ? prepare(connection, List.of(), "", Optional.empty())
                     : connection,
                 call));
+  }
+
+  private static NightReply fullerOf(NightReply one, NightReply other) {
+    if (one instanceof NightReply.Timelines(List<NightReply.NameTimeline> first)
+        && other instanceof NightReply.Timelines(List<NightReply.NameTimeline> second)) {
+      BinaryOperator<NightReply.NameTimeline> fuller =
+          BinaryOperator.maxBy(
+              Comparator.comparingInt((NightReply.NameTimeline it) -> it.writes().size())
+                  .thenComparing(it -> !it.state().equals(JobReceipt.UNKNOWN)));
+      return new NightReply.Timelines(
+          Streams.zip(first.stream(), second.stream(), fuller).toList());
+    }
+    return one.equals(new NightReply.Verdict(true)) ? one : other;
   }
 
   private static NightReply call(Connection connection, NightCall call) throws SQLException {
@@ -292,28 +309,37 @@ WHERE relkind IN ('v', 'm') AND strpos(pg_get_viewdef(c.oid), 'read_') > 0""")) 
     if (!SqlState.STATEMENT_COMPLETION_UNKNOWN.code().equals(error.getSQLState())) {
       return false;
     }
-    return figureUnder(List.of(key), "count(*) FILTER (WHERE error_code = '40003')") > 0;
+    return figureUnder(key, "count(*) FILTER (WHERE error_code = '40003')") > 0;
   }
 
-  boolean hasJobUnder(List<String> keys) {
-    return figureUnder(keys, "count(*)") > 0;
+  /** Whether one of the user's jobs meets a condition. It throws if the cluster does not say. */
+  boolean hasJob(String condition) {
+    return askAs(
+        NO_ROLE,
+        connection -> {
+          try (Statement statement = connection.createStatement();
+              ResultSet jobs =
+                  statement.executeQuery(
+                      "SELECT id FROM system.jobs WHERE user_name = session_user AND %s LIMIT 1"
+                          .formatted(condition))) {
+            return jobs.next();
+          }
+        });
   }
 
   /** The tag of an ALTER TABLE has no count. */
   private long rowsWrittenUnder(String key) {
-    return figureUnder(List.of(key), "max(output_rows)");
+    return figureUnder(key, "max(output_rows)");
   }
 
-  /** An aggregate of the user's jobs under some keys, or zero if the cluster does not answer. */
-  private long figureUnder(List<String> keys, String aggregate) {
+  /** An aggregate of the user's jobs under a key, or zero if the cluster does not answer. */
+  private long figureUnder(String key, String aggregate) {
     try (Connection connection = coordinators.connect();
         Statement statement = connection.createStatement();
         ResultSet row =
             statement.executeQuery(
-                "SELECT %s FROM system.jobs WHERE user_name = session_user AND job_key IN (%s)"
-                    .formatted(
-                        aggregate,
-                        String.join(", ", Lists.transform(keys, SqlQuoting::literal))))) {
+                "SELECT %s FROM system.jobs WHERE user_name = session_user AND job_key = %s"
+                    .formatted(aggregate, SqlQuoting.literal(key)))) {
       return row.next() ? row.getLong(1) : 0;
     } catch (SQLException _) {
       return 0;

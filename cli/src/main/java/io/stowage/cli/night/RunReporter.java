@@ -31,6 +31,7 @@ final class RunReporter implements AutoCloseable {
   private final CountDownLatch closed = new CountDownLatch(1);
   private final Thread reports;
   private volatile boolean isLate;
+  private boolean isListed;
 
   /** {@code notices} is told once if the deadline passes, by another thread. */
   RunReporter(RetryingJobSubmitter cluster, Night night, Consumer<String> notices) {
@@ -53,8 +54,18 @@ final class RunReporter implements AutoCloseable {
 
   /** Call it before any step is sent. */
   void list(NightPlan plan) {
-    List<NightCall.ListedStep> page = new ArrayList<>();
-    long chars = 0;
+    isListed = plan.listing().isRecorded();
+    if (!isListed) {
+      return;
+    }
+    List<NightCall.ListedStep> all = new ArrayList<>();
+    for (NightStep step : plan.steps().withdrawnSteps()) {
+      if (!step.progress().state().equals(NightStep.WITHDRAWN)) {
+        all.add(
+            new NightCall.ListedStep(
+                step.id(), step.plan(), NightStep.WITHDRAWN, "", Optional.empty()));
+      }
+    }
     for (NightMember step : plan.steps().members()) {
       Optional<String> script =
           step.recorded.isPresent()
@@ -64,15 +75,19 @@ final class RunReporter implements AutoCloseable {
           plan.refusalOf(step)
               .map(it -> it.ending().word())
               .orElse(plan.decisions().runs(step) ? NightStep.WAITING : NightStep.DONE);
-      page.add(
+      all.add(
           new NightCall.ListedStep(step.id.step(), step.plan, state, plan.reasonOf(step), script));
+    }
+    long chars = 0;
+    for (int first = 0, next = 0; next < all.size(); ) {
+      NightCall.ListedStep step = all.get(next++);
       chars +=
           CHARS_PER_STEP
-              + script.map(String::length).orElse(0)
-              + Long.BYTES * (step.plan.after().size() + 4L * step.plan.names().size());
-      if (chars > PAGE_CHARS || step.equals(plan.steps().members().getLast())) {
-        var _ = cluster.call(new NightCall.PutSteps(run, List.copyOf(page)));
-        page.clear();
+              + step.script().map(String::length).orElse(0)
+              + Long.BYTES * (step.plan().after().size() + 4L * step.plan().names().size());
+      if (chars > PAGE_CHARS || next == all.size()) {
+        var _ = cluster.call(new NightCall.PutSteps(run, List.copyOf(all.subList(first, next))));
+        first = next;
         chars = 0;
       }
     }
@@ -84,7 +99,7 @@ final class RunReporter implements AutoCloseable {
         result.ending() == JobGraphRunner.JobEndState.DONE
             ? !step.job().isWrite() || step.job().key().isPresent()
             : result.ending() != JobGraphRunner.JobEndState.DONE_EARLIER;
-    if (isNews && step.own.isPresent()) {
+    if (isNews && isListed && step.own.isPresent()) {
       endings.add(
           new NightCall.StepEnding(step.id.step(), result.ending().word(), result.detail()));
     }

@@ -1,6 +1,7 @@
 package io.stowage.cli.night;
 
 import com.google.common.collect.Lists;
+import io.stowage.sql.lexer.IcebergTableReference;
 import io.stowage.sql.pgcatalog.PgCatalogDatabase;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -21,7 +22,7 @@ import java.util.stream.Stream;
  */
 public record ScriptJob(
     String file,
-    String realPath,
+    String path,
     int line,
     String words,
     List<SqlStatement> statements,
@@ -92,7 +93,7 @@ public record ScriptJob(
   }
 
   private ScriptJob with(List<SqlStatement> others) {
-    return new ScriptJob(file, realPath, line, words, others, settings, key);
+    return new ScriptJob(file, path, line, words, others, settings, key);
   }
 
   /** The text of a file that has only this job. */
@@ -106,6 +107,19 @@ public record ScriptJob(
     return statements.stream()
         .map(StatementEffect::withoutExplain)
         .anyMatch(SqlStatement::writesOutside);
+  }
+
+  /** Any Iceberg table of the same last name may be the one that the other job writes. */
+  boolean mayUseIcebergTargetOf(ScriptJob other) {
+    return other.statements.stream()
+        .flatMap(it -> IcebergIdentities.targetOf(it).stream())
+        .map(IcebergIdentities::lastNameOf)
+        .anyMatch(
+            target ->
+                statements.stream()
+                    .flatMap(it -> IcebergTableReference.allIn(it.text()).stream())
+                    .map(IcebergIdentities::lastNameOf)
+                    .anyMatch(target::equals));
   }
 
   /** A coordinator answers such a query itself, and records no job. */

@@ -204,6 +204,17 @@ final class ScriptObjectUse {
                 first, name -> ObjectNames.localName(name).equals(ObjectNames.localName(object))));
   }
 
+  /** The objects that a job changes in place of this one, if they exist. */
+  List<String> changedAheadOf(int job, String object) {
+    return jobs.get(job).stream()
+        .map(it -> it.underEachSchema().stream().flatMap(each -> changes(each).stream()).toList())
+        .filter(names -> names.contains(object))
+        .limit(1)
+        .flatMap(names -> names.subList(0, names.indexOf(object)).stream())
+        .filter(name -> ObjectNames.localName(name).equals(ObjectNames.localName(object)))
+        .toList();
+  }
+
   private Stream<String> reads(SqlStatement statement) {
     if (StatementEffect.withoutExplain(statement) instanceof SqlStatement.CreateTableAs create
         && create.isRefresh()) {

@@ -1,5 +1,6 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.Maps;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Map;
@@ -11,6 +12,11 @@ public final class ScriptParameters {
   private static final Pattern PLACEHOLDER = Pattern.compile("\\$\\{(\\w+)}");
 
   private ScriptParameters() {}
+
+  /** The values that a text has a placeholder for. */
+  public static Map<String, String> usedBy(String text, Map<String, String> values) {
+    return Map.copyOf(Maps.filterKeys(values, name -> text.contains("${" + name + "}")));
+  }
 
   /**
    * Values are inserted as they are, also within quotes and comments, and are not searched for

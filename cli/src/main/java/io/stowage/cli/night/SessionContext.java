@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The settings that give a statement's words their meaning.
@@ -17,6 +18,15 @@ import java.util.TreeMap;
 record SessionContext(String login, String firstPath, Map<String, String> values) {
   private static final String SEARCH_PATH = "search_path";
   private static final String ROLE = "role";
+
+  /** All that the jobs may set. */
+  static List<String> rolesOf(List<ScriptJob> jobs) {
+    return jobs.stream()
+        .flatMap(job -> Stream.concat(job.settings().stream(), job.statements().stream()))
+        .flatMap(it -> new SessionContext("", "", Map.of()).after(it).role().stream())
+        .distinct()
+        .toList();
+  }
 
   SessionContext after(SqlStatement statement) {
     Map<String, String> next = new HashMap<>(values);
@@ -44,10 +54,15 @@ record SessionContext(String login, String firstPath, Map<String, String> values
     return ObjectNames.schemasOfPath(values.getOrDefault(SEARCH_PATH, firstPath));
   }
 
-  String digestWithoutRole() {
+  /** Its end is {@link #digestOfRole}. */
+  String digest() {
     Map<String, String> others = new TreeMap<>(values);
     others.keySet().removeIf(name -> !name.equals("timezone") && !name.contains("."));
     others.remove("timezone", "UTC");
-    return Long.toHexString(InputListing.hashOf(path() + " " + others));
+    return Long.toHexString(InputListing.hashOf(path() + " " + others)) + digestOfRole();
+  }
+
+  String digestOfRole() {
+    return role().map(role -> "-" + Long.toHexString(InputListing.hashOf(role))).orElse("");
   }
 }

@@ -81,7 +81,7 @@ record NightPlan(
       guard.unknownInputsOf(step).ifPresent(reason -> stale.put(step, reason));
     }
     while (true) {
-      var decisions = new MendDecisions(refusals);
+      var decisions = new MendDecisions(refusals, done, request.backfilled());
       var outside = new OutsideEffects(steps, decisions, cluster);
       (doubts.isEmpty() ? stale : doubts)
           .forEach((step, reason) -> decisions.heldBack.put(step, Optional.of(reason)));
@@ -233,9 +233,7 @@ record NightPlan(
   }
 
   String titleOf(NightMember step) {
-    return steps.isOwn(step.id)
-        ? step.title()
-        : step.title() + " of " + steps.series().nameOf(step.id.night());
+    return steps.series().titleOf(step);
   }
 
   /** The night's own steps, and those of other nights that run with them. */

@@ -129,7 +129,9 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   NightReply call(NightCall call) {
     if (call instanceof NightCall.ReadTimelines
         || call instanceof NightCall.CanRewind
-        || call instanceof NightCall.CanCarry) {
+        || call instanceof NightCall.CanCarry
+        || call instanceof NightCall.CanShow
+        || call instanceof NightCall.MayRead) {
       NightReply reply = askAs(NO_ROLE, connection -> call(connection, call));
       for (String role : roles) {
         reply = fullerOf(reply, askAs(role, connection -> call(connection, call)));

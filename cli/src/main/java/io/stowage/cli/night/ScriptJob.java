@@ -99,7 +99,7 @@ public record ScriptJob(
   /** The same job, with one more setting. */
   ScriptJob under(SqlStatement setting) {
     List<SqlStatement> all = Stream.concat(settings.stream(), Stream.of(setting)).toList();
-    return new ScriptJob(file, realPath, line, words, statements, all, key);
+    return new ScriptJob(file, path, line, words, statements, all, key);
   }
 
   /** The text of a file that has only this job. */

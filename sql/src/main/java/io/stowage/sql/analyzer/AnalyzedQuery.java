@@ -18,6 +18,8 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.View;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.parser.StoredViewText;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.PlanNormalizer;
 import io.stowage.sql.syntax.ExpressionSyntax;
@@ -161,7 +163,9 @@ public final class AnalyzedQuery {
     StatementBindingContext context =
         new StatementBindingContext(environment, NameResolution.PUBLIC);
     return new AnalyzedQuery(
-        context, context.orders.bind(() -> new RelationBinder(context).definitionOf(view)));
+        context,
+        context.orders.bind(() -> new RelationBinder(context).definitionOf(view)),
+        hasDistinctOn(ParsedQuery.parseStored(new StoredViewText(view).tokens()).tree()));
   }
 
   /** The value that a field's computed DEFAULT has now, and whether each row gets another. */

@@ -213,9 +213,11 @@ public record JobSubmission(
 
   /** The same, without parameters and with no more than the first {@code chars} of its text. */
   public JobSubmission abridgedTo(int chars) {
-    if (text.length() <= chars && parameters.isEmpty()) {
-      return this;
-    }
+    return text.length() <= chars && parameters.isEmpty() ? this : markedAbridged(chars);
+  }
+
+  /** Likewise, but it counts as abridged even if nothing is cut, so nobody else runs it. */
+  public JobSubmission markedAbridged(int chars) {
     return new JobSubmission(
         token,
         coordinator,

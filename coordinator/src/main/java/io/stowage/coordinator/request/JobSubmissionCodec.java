@@ -102,9 +102,7 @@ public final class JobSubmissionCodec {
         request.gathered().isPresent()
             || (request.statement() instanceof SqlStatement.CopyFromFiles copy
                 && copy.files().isPresent());
-    return isPartial
-        ? whole.abridgedTo(whole.text().length() - (whole.parameters().isEmpty() ? 1 : 0))
-        : whole;
+    return isPartial ? whole.markedAbridged(whole.text().length()) : whole;
   }
 
   /** The submission of a text that could not be parsed or bound. */

@@ -10,11 +10,13 @@ import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.analyzer.GivenRows;
 import io.stowage.sql.bind.InsertForecast;
 import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.bind.ValuesInsert;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +25,8 @@ import java.util.function.Supplier;
  *
  * <p>A series of INSERTs of one form begins with a job. That checks the rights, and makes the
  * transaction conflict with whoever changes the table's definition, or the rows of a table with a
- * key. So what the {@link InsertForecast} knows stays true, or the transaction fails with 40001.
+ * key. So what the {@link InsertForecast} knows, if it is still true after that job, stays true, or
+ * the transaction fails with 40001.
  *
  * <p>A held write counts as one that has succeeded, and SAVEPOINT is another statement. So no
  * savepoint can take a transaction past rows that could not be written.
@@ -32,7 +35,6 @@ final class HeldRows {
   /** A shorter series would not repay the look at its table. */
   private static final int LEAST_ROWS = 16;
 
-  private static final long MOST_ROW_BYTES = 16 << 20;
   private static final long MOST_KEY_BYTES = 16 << 20;
 
   /**
@@ -48,6 +50,9 @@ final class HeldRows {
   private Optional<ValuesInsert.Form> form = Optional.empty();
   private long rowsOfSeries;
   private Optional<InsertForecast> forecast = Optional.empty();
+
+  /** Whether the forecast is older than the job that keeps its table from changing. */
+  private boolean isUnconfirmed;
 
   /** Tells the forecast of the latest job's rows, which is needless if the series ends with it. */
   private Optional<BooleanSupplier> catchUp = Optional.empty();
@@ -102,8 +107,17 @@ final class HeldRows {
       forecast = Optional.empty();
     }
     catchUp = Optional.empty();
+    if (isUnconfirmed) {
+      forecast =
+          forecast.flatMap(
+              made -> withBinder(request, now -> Optional.of(made).filter(it -> it.holdsFor(now))));
+    }
+    isUnconfirmed = forecast.isEmpty();
     if (forecast.isEmpty()) {
-      forecast = rowsOfSeries < LEAST_ROWS ? Optional.empty() : forecastFor(request, insert);
+      forecast =
+          rowsOfSeries < LEAST_ROWS
+              ? Optional.empty()
+              : withBinder(request, binder -> InsertForecast.of(binder, insert));
       return Optional.empty();
     }
     InsertForecast known = forecast.get();
@@ -112,7 +126,7 @@ final class HeldRows {
       return Optional.empty();
     }
     first = first.or(() -> Optional.of(request));
-    if (known.rowBytes() > MOST_ROW_BYTES) {
+    if (known.rowBytes() > InsertForecast.MOST_ROW_BYTES) {
       write();
     }
     if (!session.hasRoom().getAsBoolean()) {
@@ -157,11 +171,8 @@ final class HeldRows {
                   "another session has changed table \"%s\" under this transaction's INSERTs; try again"
                       .formatted(request.statement().writes().orElseThrow())));
       try {
-        var done =
-            (StatementReply.Done)
-                workspace.write(
-                    request.executing(request.parameters(), Optional.of(GatheredWrite.of(rows))));
-        failure = failure.filter(_ -> done.tag().rows().orElse(0) != rows.rowCount());
+        long written = write(request, rows);
+        failure = failure.filter(_ -> written != rows.rowCount());
       } catch (StowageException e) {
         // A constraint can be violated only by what was committed just before the series began.
         failure = e.state().code().startsWith("23") ? failure : Optional.of(e);
@@ -172,12 +183,29 @@ final class HeldRows {
     }
   }
 
-  private Optional<InsertForecast> forecastFor(StatementRequest request, ValuesInsert insert) {
+  /** A job that is too large has changed nothing, and each of the statements was small enough. */
+  private long write(StatementRequest request, GivenRows rows) {
+    try {
+      var done =
+          (StatementReply.Done)
+              workspace.write(
+                  request.executing(request.parameters(), Optional.of(GatheredWrite.of(rows))));
+      return done.tag().rows().orElse(0);
+    } catch (StowageException e) {
+      if (e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED || rows.rowCount() == 1) {
+        throw e;
+      }
+      return rows.halves().stream().mapToLong(half -> write(request, half)).sum();
+    }
+  }
+
+  private Optional<InsertForecast> withBinder(
+      StatementRequest request, Function<StatementBinder, Optional<InsertForecast>> work) {
     try {
       return session
           .executor()
           .binderFor(request.with(workspace.within(request.jobSettings(), Optional.empty())))
-          .flatMap(binder -> InsertForecast.of(binder, insert));
+          .flatMap(work);
     } catch (StowageException _) {
       // The job meets it again.
       return Optional.empty();

@@ -2,8 +2,6 @@ package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.coordinator.request.GatheredWrite;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.sql.bind.GatheredWriteQuery;
@@ -46,9 +44,9 @@ record GatheredWriteCounter(
                         settings.distrustingContents().withSecondLayouts(false)));
     List<Long> counts = write.countsIn(context.runSideQuery(plan, context.input(table)));
     if (counts.stream().mapToLong(Long::longValue).sum() != rows) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "these executions depend on random values, and must run one by one");
+      throw new IllegalStateException(
+          "the counts of gathered executions do not add up to the %d rows that they changed"
+              .formatted(rows));
     }
     // A job's row count is that of its last run.
     context.metrics().ran(JobMetrics.ofLocalWork(TaskCounters.ZERO, rows, 0, 0));

@@ -2,6 +2,8 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.stream.Collectors;
@@ -155,5 +157,55 @@ class HeldRowsTest extends InMemoryClusterTestBase {
     hold();
     assertThat(jobs()).isEqualTo("2");
     assertThat(client.run("COMMIT; " + COUNT)).isEqualTo("32");
+  }
+
+  @Test
+  void aColumnsOwnDefaultIsTheOneThatTheFirstJobHasSeen() {
+    create("k INT, v TEXT DEFAULT 'former'");
+    SessionTestClient other = elsewhere();
+    client.run("BEGIN");
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof CatalogQuery.ReadTables) {
+            cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+            other.run("ALTER TABLE t ALTER v SET DEFAULT 'present'");
+          }
+          return reply;
+        };
+    client.run(insert(1, 20));
+    for (int k = 21; k <= 25; k++) {
+      client.run("INSERT INTO t (k, v) VALUES (%d, DEFAULT)".formatted(k));
+    }
+    assertThat(client.run("COMMIT; SELECT DISTINCT v FROM t WHERE k > 20")).isEqualTo("present");
+  }
+
+  @Test
+  void rowsThatTogetherAreTooLargeForOnePlanAreWrittenByTwo() {
+    create("k INT, v TEXT");
+    client.run("BEGIN");
+    for (int page = 0; page < 13; page++) {
+      client.run(
+          IntStream.range(0, 250)
+              .mapToObj(k -> "(%d, '%s')".formatted(k, "x".repeat(4000)))
+              .collect(Collectors.joining(", ", "INSERT INTO t (k, v) VALUES ", "")));
+    }
+    assertThat(client.run("COMMIT; " + COUNT)).isEqualTo("3252");
+    assertThat(client.run("SELECT count(*) FROM system.jobs WHERE error_code = '54000'"))
+        .isEqualTo("1");
+  }
+
+  @Test
+  void theAuditHasTheWholeTextOfAHeldInsert() {
+    create("k INT, v TEXT");
+    hold();
+    client.run("COMMIT");
+    assertThat(
+            cluster
+                .first()
+                .connect(BuiltInUsers.ADMIN)
+                .run(
+                    "SELECT sql_text FROM system.audit WHERE action = 'write' AND sql_text LIKE '%(21, %'"))
+        .isEqualTo(insert(21, 30));
   }
 }

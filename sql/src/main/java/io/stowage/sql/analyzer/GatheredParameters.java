@@ -62,6 +62,9 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
           ScalarFunction.DIVIDE,
           ScalarFunction.CONCAT);
 
+  /** Each constant is kept for each position, at least until it is known never to differ. */
+  private static final int MOST_CONSTANTS = 1 << 18;
+
   /** Says that only the first so many executions can be one statement, which may be none. */
   public static final class Cut extends RuntimeException {
     private static final long serialVersionUID = 1;
@@ -84,6 +87,7 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
   private int position;
   private boolean wasRead;
   private boolean changesEachRowOnce;
+  private boolean hasRandomValues;
 
   /** {@code rowsEach} is the number of rows in the statement's VALUES, or 1 if it has none. */
   public GatheredParameters(List<List<BoundExpression>> executions, int rowsEach) {
@@ -111,6 +115,15 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
     changesEachRowOnce = true;
   }
 
+  /** Whether the statement, once it is bound, calls a random function, be it for a DEFAULT. */
+  public boolean hasRandomValues() {
+    return hasRandomValues;
+  }
+
+  void noteRandomValue() {
+    hasRandomValues = true;
+  }
+
   /** Binds expressions that are the same for all rows of an execution. */
   List<Expr> lift(ColumnIdAllocator ids, Supplier<List<Expr>> bind) {
     return lift(ids, true, _ -> bind.get());
@@ -129,6 +142,7 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
     if (!wasRead && isSameForAllRows) {
       return first;
     }
+    requireRoomFor(first.stream().mapToLong(GatheredParameters::constantsIn).sum());
     List<List<Literal>> constants = new ArrayList<>();
     for (; position < positions(); position++) {
       List<Expr> own = position == 0 ? first : bindOrCut(bind);
@@ -140,6 +154,23 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
     position = 0;
     Iterator<List<Literal>> leaves = constants.iterator();
     return first.stream().map(expr -> overColumns(expr, leaves, ids)).toList();
+  }
+
+  /** A cut leaves room for as many again, so that a statement of many columns needs only a few. */
+  private void requireRoomFor(long constants) {
+    long ofEachExecution = (1 + lifted.size() + constants) * rowsEach;
+    if (ofEachExecution * executions.size() > MOST_CONSTANTS) {
+      throw new Cut((int) (MOST_CONSTANTS / 2 / ofEachExecution));
+    }
+  }
+
+  private static long constantsIn(Expr expr) {
+    return switch (expr) {
+      case Column _ -> 0;
+      case Literal _ -> 1;
+      case FunctionCall call ->
+          call.arguments().stream().mapToLong(GatheredParameters::constantsIn).sum();
+    };
   }
 
   /** An execution that cannot be bound gets its error once those before it have run. */
@@ -178,7 +209,7 @@ public final class GatheredParameters extends AbstractList<BoundExpression> {
       if (position == 0) {
         constants.add(new ArrayList<>(positions()));
       }
-      constants.get(next).add(literal);
+      constants.get(next).add(literal.equals(expected) ? expected : literal);
       return next + 1;
     }
     if (first instanceof FunctionCall expected

@@ -1,5 +1,6 @@
 package io.stowage.sql.analyzer;
 
+import com.google.common.collect.Lists;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
@@ -40,6 +41,11 @@ public final class GivenRows extends AbstractList<BoundExpression> {
 
   public int rowCount() {
     return rows.size();
+  }
+
+  public List<GivenRows> halves() {
+    return Lists.transform(
+        Lists.partition(rows, Math.ceilDiv(rows.size(), 2)), half -> new GivenRows(fields, half));
   }
 
   /** A column for each value, and then the row's position. */

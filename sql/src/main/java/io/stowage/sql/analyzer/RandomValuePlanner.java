@@ -95,6 +95,7 @@ public final class RandomValuePlanner {
   }
 
   private BoundExpression newCall(SqlToken name, boolean isComputedOnce) {
+    context.environment.gathered().ifPresent(GatheredParameters::noteRandomValue);
     String secret = JOB_SECRET.isBound() ? JOB_SECRET.get() : UUID.randomUUID().toString();
     byte[] hash = Hashing.sha256().hashUnencodedChars(secret + " random " + calls++).asBytes();
     Literal key = new Literal(Value.Binary.of(Arrays.copyOf(hash, 16)), DataType.BYTEA);

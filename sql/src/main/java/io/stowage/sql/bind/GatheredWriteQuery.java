@@ -7,6 +7,7 @@ import io.stowage.model.type.Value;
 import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.BindingEnvironment;
 import io.stowage.sql.analyzer.GatheredParameters;
+import io.stowage.sql.analyzer.RandomValuePlanner;
 import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.syntax.QueryBody;
@@ -32,6 +33,7 @@ public final class GatheredWriteQuery {
   private final List<List<BoundExpression>> executions;
   private final LogicalQuery query;
   private final boolean changesAtMostOneRowEach;
+  private final boolean hasRandomValues;
 
   private GatheredWriteQuery(
       StatementBinder binder, SqlStatement.Planned write, List<List<BoundExpression>> executions) {
@@ -41,6 +43,7 @@ public final class GatheredWriteQuery {
     GatheredParameters parameters = parameters();
     query = binder.normalized(binder.plan(write, parameters));
     changesAtMostOneRowEach = parameters.changesAtMostOneRowEach() || valuesOf(write).isPresent();
+    hasRandomValues = parameters.hasRandomValues();
   }
 
   /** Whether a statement has a form whose executions may be gathered. */
@@ -80,13 +83,25 @@ public final class GatheredWriteQuery {
           while (count > 1) {
             try {
               return Optional.of(
-                  new GatheredWriteQuery(binder, write, executions.subList(0, count)));
+                      new GatheredWriteQuery(binder, write, executions.subList(0, count)))
+                  .filter(GatheredWriteQuery::canBeCounted);
             } catch (GatheredParameters.Cut cut) {
               count = cut.executions();
             }
           }
           return Optional.empty();
         });
+  }
+
+  /**
+   * The counting query draws its own random values, so it must be the same whichever it gets. That
+   * holds where they are only stored, and do not decide which rows are.
+   */
+  private boolean canBeCounted() {
+    return !hasRandomValues
+        || !(write instanceof SqlStatement.ChangeRows)
+        || RandomValuePlanner.inJob("one", this::countingQuery)
+            .equals(RandomValuePlanner.inJob("another", this::countingQuery));
   }
 
   /** For each parameter, a value that its place gives a type, if any execution has one. */

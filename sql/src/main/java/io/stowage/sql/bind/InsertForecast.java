@@ -29,6 +29,9 @@ import java.util.Set;
  * a row whether or not its key is free, so it needs neither.
  */
 public final class InsertForecast {
+  /** What the rows of one call may take, and about what should be collected before a job. */
+  public static final long MOST_ROW_BYTES = 16 << 20;
+
   private static final int BYTES_PER_OBJECT = 32;
 
   private final StatementBinder binder;
@@ -78,6 +81,14 @@ public final class InsertForecast {
             && table.constraints().stream()
                 .filter(check -> check.kind() == TableConstraint.Kind.CHECK)
                 .allMatch(check -> updated.containsAll(check.fields())));
+  }
+
+  /** Whether the table has the same columns, defaults and constraints for a later binder. */
+  public boolean holdsFor(StatementBinder later) {
+    Table now = later.tables().get(table.name());
+    return now.fields().equals(table.fields())
+        && now.constraints().equals(table.constraints())
+        && now.layout().subpartitioning().isEmpty();
   }
 
   /** Takes note of executions that a job has run. After false, it must not be used again. */
@@ -241,6 +252,7 @@ public final class InsertForecast {
             new BindingEnvironment(binder.tables(), parameters, binder.now(), binder.user()),
             insert.values().token().resolution());
     List<KeyedRow> computed = new ArrayList<>();
+    long bytes = 0;
     for (List<ParameterValue> execution : executions) {
       RowSizeAndCancellationGuard.checkCancelled();
       parameters.clear();
@@ -248,7 +260,8 @@ public final class InsertForecast {
       for (ExpressionSyntax.Row cells : insert.values().rows()) {
         Optional<KeyedRow> row =
             rowBinder.rowOf(cells.fields()).flatMap(values -> withKeys(rowBinder, values));
-        if (row.isEmpty()) {
+        bytes += row.map(own -> bytesOf(own.values())).orElse(0L);
+        if (row.isEmpty() || bytes > MOST_ROW_BYTES) {
           return Optional.empty();
         }
         computed.add(row.get());

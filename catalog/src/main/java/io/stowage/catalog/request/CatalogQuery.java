@@ -350,8 +350,8 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   }
 
   /**
-   * The versions that the tables which have these names now had when the history had reached a
-   * serial number, or have now if none is given. It checks no right.
+   * The versions that the tables and views which have these names now had when the history had
+   * reached a serial number, or have now if none is given. It checks no right.
    */
   record ReadVersionsAsOf(Optional<Long> serial, List<String> tables)
       implements CatalogQuery<VersionsAsOf> {}

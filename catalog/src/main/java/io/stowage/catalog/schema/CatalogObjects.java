@@ -94,6 +94,7 @@ public record CatalogObjects(
   /** Stores a view at a new version, so that the plans made from the old one are stale. */
   public void putView(String key, View view, List<ObjectDefinition.InputIds> inputs) {
     definitions.put(definitions.of(key).withView(view.atVersion(sequence.getAsLong()), inputs));
+    history.date(key);
   }
 
   Optional<ObjectState> stateOf(String key) {

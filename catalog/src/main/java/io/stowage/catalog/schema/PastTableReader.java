@@ -16,6 +16,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.View;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -106,12 +107,32 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
   public VersionsAsOf versionsAsOf(CatalogQuery.ReadVersionsAsOf query) {
     long serial = query.serial().orElseGet(() -> index().total(HistoryIndex.Total.LAST_SERIAL));
     Map<String, Long> versions = new HashMap<>();
-    for (String table : query.tables()) {
-      index()
-          .find(currentAt(objects.directory().idOf(table), serial))
-          .ifPresent(entry -> versions.put(table, entry.version()));
+    List<String> renamed = new ArrayList<>();
+    List<String> withOtherColumns = new ArrayList<>();
+    for (String name : query.tables()) {
+      long id = objects.directory().idOf(name);
+      Optional<ObjectDates.Dates> dates =
+          objects.history().dates().of(id).filter(own -> own.definedAt() <= serial);
+      if (dates.isEmpty()) {
+        continue;
+      }
+      if (dates.get().namedAt() > serial) {
+        renamed.add(name);
+      }
+      if (dates.get().viewVersion() != 0) {
+        versions.put(name, dates.get().viewVersion());
+      }
+      Optional<Long> version = index().find(currentAt(id, serial)).map(HistoryEntry::version);
+      version.ifPresent(then -> versions.put(name, then));
+      if (version
+          .flatMap(then -> index().columnIdsOf(id, then))
+          .filter(
+              then -> then.changes() != objects.history().definitionOf(id).columnIds().changes())
+          .isPresent()) {
+        withOtherColumns.add(name);
+      }
     }
-    return new VersionsAsOf(serial, versions);
+    return new VersionsAsOf(serial, versions, renamed, withOtherColumns);
   }
 
   /** Nothing is known of the time before a name's oldest entry. */

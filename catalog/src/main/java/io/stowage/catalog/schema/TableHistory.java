@@ -48,6 +48,7 @@ public final class TableHistory {
   private final HistoryRetention retention;
   private final PendingHistoryChanges pending;
   private final TransitionRecorder transitions;
+  private final ObjectDates dates;
   private final IntSupplier clusterVersion;
 
   /** By id. This and the next three are empty between commands. */
@@ -72,6 +73,7 @@ public final class TableHistory {
     this.access = access;
     index = new HistoryIndex(tables.historyPages());
     retention = new HistoryRetention(index, tables, clusterVersion);
+    dates = new ObjectDates(tables.historyPages(), index);
     pending = new PendingHistoryChanges(tables);
     transitions = new TransitionRecorder(tables, index, retention, this::followsOwners);
   }
@@ -112,6 +114,43 @@ public final class TableHistory {
 
   HistoryIndex index() {
     return index;
+  }
+
+  ObjectDates dates() {
+    return dates;
+  }
+
+  /** Takes any key. Dates the name and the definition that a published object has now. */
+  void date(String key) {
+    if (clusterVersion.getAsInt() < SoftwareRelease.DATED_OBJECTS_VERSION) {
+      return;
+    }
+    StorageKeys.publishedId(key)
+        .ifPresent(
+            id -> {
+              if (directory.hasKey(key)) {
+                long viewVersion =
+                    tables.table(key).isPresent() ? 0 : definitions.of(key).definedAt();
+                dates.note(id, directory.nameOf(key), viewVersion);
+              } else {
+                dates.forget(id);
+              }
+            });
+  }
+
+  /** After an upgrade or a restore. */
+  public void dateAllObjects() {
+    directory.scopedNames().forEach(name -> date(directory.keyOf(name)));
+  }
+
+  /**
+   * Starts a restored catalog's history after this serial number. Grants and open transactions
+   * still have numbers of the forgotten one, which must lie in its past.
+   */
+  public void beginAfter(long serial, CatalogTime now) {
+    var _ = index.add(HistoryIndex.Total.LAST_SERIAL, serial);
+    begin(now);
+    dateAllObjects();
   }
 
   /** Whether what a change replaces in this table still counts against its owner's limit. */
@@ -256,6 +295,7 @@ public final class TableHistory {
       pending.noteChanged(table.getKey());
       settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
       table.getValue().ifPresent(former -> former.unpin.run());
+      date(StorageKeys.of(0, table.getKey()));
     }
     purged.forEach(retention::purge);
     purged.forEach(pending::noteChanged);

@@ -478,7 +478,7 @@ public final class CatalogState {
   /** Forgets the versions that only other backups had pinned, and starts a new history. */
   synchronized void settleAfterRestore(CatalogTime now) {
     tables.unpinVersions(List.of());
-    objects.history().begin(now);
+    objects.history().beginAfter(sequence.last(), now);
     audit.noteBackup("", "restore", now);
   }
 

@@ -75,6 +75,7 @@ record ClusterMigration(
   }
 
   private void toVersion9(int stored) {
+    objects.history().dateAllObjects();
     replicas.keepFilesForUpgrade(objects.directory().image().lastId(), stored);
     nodes.setUnboundViews(true);
   }

@@ -142,6 +142,7 @@ record ClusterRestorer(CatalogStores stores, ReplicaTracker replicas, Consumer<S
     stores.audit().log().adopt(image.schemas.audit());
     stores.audit().noteBackup(finish.url().orElse(""), "restore", now);
     stores.objects().history().begin(now);
+    stores.objects().history().dateAllObjects();
     replicas.apply(new ReplicaCatalogCommand.SuspendGarbageCollection(false), now.millis());
     finish.url().ifPresent(url -> noteCopies(image, url, restore, now));
     finish.latestBackup().ifPresent(continuing);

@@ -9,6 +9,7 @@ import io.stowage.catalog.auditrecord.AuditRecord;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.reply.VersionsAsOf;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.RestoreCatalogCommand;
@@ -159,5 +160,25 @@ class BackupAndRestoreTest {
     return catalog.call(new CatalogQuery.ListBackups()).stream()
         .map(backup -> backup.name().orElse(""))
         .toList();
+  }
+
+  /** Open snapshots and the dates of grants have numbers of the history that is forgotten. */
+  @Test
+  void aRestoredHistoryBeginsAfterTheForgottenOne() {
+    CatalogImage backup = backUp(1, "nightly", false);
+    for (int later = 0; later < 20; later++) {
+      s.write("t", w(0), w(1));
+    }
+    long forgotten = asOf(Optional.empty()).serial();
+
+    catalog.state = new CatalogState(backup.restoredAt(catalog.now));
+
+    assertThat(asOf(Optional.of(forgotten)).versions()).isEmpty();
+    assertThat(asOf(Optional.empty()).serial()).isGreaterThan(forgotten);
+    assertThat(asOf(Optional.empty()).versions()).containsOnlyKeys("t");
+  }
+
+  private VersionsAsOf asOf(Optional<Long> serial) {
+    return catalog.call(new CatalogQuery.ReadVersionsAsOf(serial, List.of("t")));
   }
 }

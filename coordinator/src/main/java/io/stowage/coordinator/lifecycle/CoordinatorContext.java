@@ -91,7 +91,7 @@ record CoordinatorContext(
             catalogFor(settings),
             clusterView::topology);
     return TransactionSnapshot.of(settings)
-        .map(past -> past.applyTo(present, catalogFor(settings)))
+        .map(past -> past.applyTo(statement, present, catalogFor(settings)))
         .orElse(present);
   }
 

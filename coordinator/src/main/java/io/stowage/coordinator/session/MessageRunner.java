@@ -109,8 +109,7 @@ record MessageRunner<E extends Exception>(
     if (statements.size() == 1) {
       session.expectQuery(statements.getFirst(), () -> true);
     }
-    if (ImplicitTransactionRule.appliesTo(statements, session.expectsKey())
-        || (statements.size() > 1 && settings.isRepeatableRead())) {
+    if (ImplicitTransactionRule.appliesTo(statements, session.expectsKey())) {
       transaction.beginImplicitly();
     }
     // A repeat must be known for one at its first write, even if its key is set after that.

@@ -3,6 +3,7 @@ package io.stowage.coordinator.session;
 import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.TransactionSnapshot;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -12,6 +13,7 @@ import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -67,7 +69,9 @@ record SessionBinder(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var points = PastPointEvaluation.of(statement);
-    var resolved = resolve(statement, points.valuesToDescribe(query -> valueOf(query, List.of())));
+    var pastPoints = new HashMap<>(points.valuesToDescribe(query -> valueOf(query, List.of())));
+    transaction.snapshotIfFixed().ifPresent(at -> pastPoints.put(TransactionSnapshot.POINT, at));
+    var resolved = resolve(statement, pastPoints);
     return cancellable.call(
         cancellation ->
             points.withParameterTypes(

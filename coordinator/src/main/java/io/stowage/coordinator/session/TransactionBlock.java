@@ -200,10 +200,13 @@ final class TransactionBlock {
   /** The moment that its queries read, if it is REPEATABLE READ. The first call fixes that. */
   Optional<Long> snapshot() {
     if (snapshot.isEmpty() && settings.isRepeatableRead()) {
-      Optional<Long> now = Optional.of(executor.historySerial());
-      snapshot = isOpen() ? now : snapshot;
-      return now;
+      snapshot = Optional.of(executor.historySerial());
     }
+    return snapshot;
+  }
+
+  /** Likewise, but empty before its first query. */
+  Optional<Long> snapshotIfFixed() {
     return snapshot;
   }
 

@@ -1,9 +1,9 @@
 package io.stowage.coordinator.statement;
 
-import com.google.common.collect.Lists;
 import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.ReadTablesReply;
+import io.stowage.catalog.reply.VersionsAsOf;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.systemtables.SystemTableScanInliner;
@@ -13,15 +13,20 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.View;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Has a query of a REPEATABLE READ transaction read the versions that its tables had at one moment
  * of their history, as if it named each FOR VERSION AS OF. The history keeps them, so nothing is
- * held between the queries. Where a version cannot be had, the query fails.
+ * held between the queries. It keeps no names and no views, so the query fails where one of those
+ * has changed, and where a version cannot be had.
  */
 public record TransactionSnapshot(long serial) {
   /** Where a job's settings have the moment, among the points of its own AS OFs. */
@@ -32,20 +37,27 @@ public record TransactionSnapshot(long serial) {
         .map(TransactionSnapshot::new);
   }
 
-  public PlanningSnapshot applyTo(PlanningSnapshot present, Catalog catalog) {
+  public PlanningSnapshot applyTo(
+      SqlStatement statement, PlanningSnapshot present, Catalog catalog) {
     List<Table> tables = publishedIn(present);
-    Map<String, Long> versions =
-        catalog
-            .call(
-                new CatalogQuery.ReadVersionsAsOf(
-                    Optional.of(serial), Lists.transform(tables, Table::name)))
-            .versions();
+    List<String> names =
+        Stream.concat(tables.stream().map(Table::name), present.views().stream().map(View::name))
+            .filter(name -> !ObjectNames.isTemporary(name))
+            .toList();
+    VersionsAsOf then = catalog.call(new CatalogQuery.ReadVersionsAsOf(Optional.of(serial), names));
+    names.stream()
+        .filter(name -> !hasSameMeaning(name, then, statement, present.views()))
+        .findFirst()
+        .ifPresent(
+            name -> {
+              throw changed(name);
+            });
     Map<String, String> pastNames = new TreeMap<>();
     for (Table table : tables) {
-      Long version = versions.get(table.name());
+      long version = Objects.requireNonNull(then.versions().get(table.name()));
       // Only those who may read a table may read its past.
       boolean isClosed = present.closed().contains(table.name());
-      if (version == null || (isClosed && version != table.dataVersion())) {
+      if (isClosed && version != table.dataVersion()) {
         throw changed(table.name());
       }
       if (!isClosed) {
@@ -63,6 +75,22 @@ public record TransactionSnapshot(long serial) {
     return present.with(
         name -> kept.find(pastNames.getOrDefault(name, name)).or(() -> present.tables().find(name)),
         past.hiddenBounds());
+  }
+
+  /**
+   * A view knows its inputs by their ids, and so finds one that has been renamed. But it names
+   * their columns as they are called now, and a function may know only their names.
+   */
+  private static boolean hasSameMeaning(
+      String name, VersionsAsOf then, SqlStatement statement, List<View> views) {
+    List<View> readers = views.stream().filter(view -> view.reads(name)).toList();
+    boolean isFoundByName =
+        statement.names().anyMatch(name::equals)
+            || readers.isEmpty()
+            || readers.stream().anyMatch(View::isFunction);
+    return then.versions().containsKey(name)
+        && !(isFoundByName && then.renamed().contains(name))
+        && (readers.isEmpty() || !then.withOtherColumns().contains(name));
   }
 
   /** A table that is read as it is now must not change before it is pinned. */
@@ -95,10 +123,10 @@ public record TransactionSnapshot(long serial) {
         .toList();
   }
 
-  private static StowageException changed(String table) {
+  private static StowageException changed(String name) {
     return new StowageException(
         SqlState.SERIALIZATION_FAILURE,
-        "table \"%s\" was created or changed after this transaction's first query, and you cannot read it as it was then; begin again"
-            .formatted(table));
+        "\"%s\" was created, renamed or changed after this transaction's first query, and you cannot read it as it was then; begin again"
+            .formatted(name));
   }
 }

@@ -2,9 +2,15 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatableReadTest extends InMemoryClusterTestBase {
   private static final String BEGIN = "BEGIN ISOLATION LEVEL REPEATABLE READ";
@@ -65,5 +71,88 @@ class RepeatableReadTest extends InMemoryClusterTestBase {
       client.run("COMMIT");
     } while (!moves.isDone());
     assertThat(moves.join()).isEqualTo("COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT sum(k) FROM odd  | ALTER TABLE t RENAME k TO x; ALTER TABLE t RENAME v TO k",
+        "SELECT sum(k) FROM odd  | ALTER TABLE t RENAME k TO x",
+        "SELECT sum(k) FROM odd  | CREATE OR REPLACE VIEW odd AS SELECT k FROM t",
+        "SELECT sum(k) FROM odd  | BEGIN; CREATE OR REPLACE VIEW odd AS SELECT k FROM t; COMMIT",
+        "SELECT sum(k) FROM odd  | DROP VIEW odd; ALTER VIEW every RENAME TO odd",
+        "SELECT n FROM u         | ALTER TABLE u RENAME TO old; ALTER TABLE staged RENAME TO u",
+        "SELECT n_of_u()         | ALTER TABLE u RENAME TO old; ALTER TABLE staged RENAME TO u",
+        "SELECT n_of_u()         | CREATE OR REPLACE FUNCTION n_of_u() RETURNS INT LANGUAGE sql AS 'SELECT 9'",
+        "SELECT count(*) FROM gone | UNDROP TABLE gone"
+      })
+  void aQueryWhoseMeaningHasChangedSinceFails(String query, String change) {
+    createMoreObjects();
+    client.run(BEGIN + "; SELECT n FROM u");
+    writer.run(change);
+    assertThat(client.error(query)).startsWith("40001");
+    assertThat(client.run("ROLLBACK; " + BEGIN + "; " + query)).isEqualTo(writer.run(query));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SELECT sum(k) FROM odd | ALTER TABLE t RENAME TO x; DELETE FROM x",
+        "SELECT sum(k) FROM odd | BEGIN; COMMENT ON VIEW odd IS ''; GRANT SELECT ON odd TO PUBLIC; DELETE FROM t; COMMIT",
+        "SELECT sum(k) FROM odd | ALTER TABLE t ADD w INT",
+        "SELECT sum(k) FROM t   | ALTER TABLE t RENAME k TO x; ALTER TABLE t RENAME v TO k",
+        "SELECT n FROM stored   | UPDATE u SET n = 5; REFRESH MATERIALIZED VIEW stored",
+        "SELECT n_of_u()        | BEGIN; CREATE OR REPLACE TABLE u AS SELECT 5 AS n; COMMIT"
+      })
+  void otherChangesLeaveAQueryItsRows(String query, String change) {
+    createMoreObjects();
+    String rows = client.run(BEGIN + "; " + query);
+    writer.run(change);
+    assertThat(client.run(query)).isEqualTo(rows);
+  }
+
+  private void createMoreObjects() {
+    writer.run(
+        """
+        CREATE VIEW every AS SELECT k FROM t;
+        CREATE TABLE staged AS SELECT 2 AS n;
+        CREATE MATERIALIZED VIEW stored AS SELECT n FROM u;
+        CREATE FUNCTION n_of_u() RETURNS INT LANGUAGE sql AS 'SELECT n FROM u';
+        CREATE TABLE gone AS SELECT 3 AS n;
+        DROP TABLE gone""");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE u ADD w INT",
+        "ALTER TABLE u ALTER n TYPE BIGINT",
+        "CREATE OR REPLACE TABLE u AS SELECT 'x' AS other"
+      })
+  void aQueryIsDescribedAsItWillRun(String change) {
+    SqlStatement query = client.session().parse("SELECT *, n FROM u").getFirst();
+    var before = client.session().describe(query, List.of());
+    client.run(BEGIN + "; SELECT count(*) FROM t");
+    writer.run(change);
+    assertThat(client.session().describe(query, List.of())).isEqualTo(before);
+  }
+
+  @Test
+  void aMessageThatSetsItsIsolationLevelReadsOneMoment() {
+    SessionTestClient other = elsewhere();
+    cluster.first().interceptor =
+        (request, call) -> {
+          Object reply = call.get();
+          if (request instanceof CatalogQuery.ReadVersionsAsOf) {
+            other.run("INSERT INTO u VALUES (1)");
+          }
+          return reply;
+        };
+    String count = "; SELECT count(*) FROM u";
+    assertThat(client.message("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ" + count + count))
+        .isEqualTo("1");
+    assertThat(client.message(count)).isEqualTo(other.run(count)).isNotEqualTo("1");
   }
 }

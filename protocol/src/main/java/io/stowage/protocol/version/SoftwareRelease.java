@@ -121,6 +121,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int CATALOG_ERASURE_VERSION = 7;
 
+  /** The cluster version from which names and definitions have dates in the history. */
+  public static final int DATED_OBJECTS_VERSION = 9;
+
   /** The cluster version from which there are roles, and a former owner keeps no grant. */
   public static final int ROLES_VERSION = 8;
 

@@ -13,9 +13,6 @@ import com.unboundid.ldap.sdk.SearchRequest;
 import com.unboundid.ldap.sdk.SearchResultEntry;
 import com.unboundid.ldap.sdk.SearchScope;
 import com.unboundid.ldap.sdk.extensions.StartTLSExtendedRequest;
-import com.unboundid.util.ssl.HostNameSSLSocketVerifier;
-import com.unboundid.util.ssl.PEMFileTrustManager;
-import com.unboundid.util.ssl.SSLUtil;
 import io.stowage.model.access.DirectoryUser;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -31,7 +28,6 @@ import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
@@ -104,7 +100,6 @@ final class LdapDirectory implements UserDirectory {
     options.setConnectTimeoutMillis((int) PATIENCE.toMillis());
     options.setResponseTimeoutMillis(PATIENCE.toMillis());
     options.setUseSynchronousMode(true);
-    options.setSSLSocketVerifier(new HostNameSSLSocketVerifier(true));
     SocketFactory sockets = startsWithTls(settings) ? tls(settings) : SocketFactory.getDefault();
     return new LDAPConnection(new ExpiringSocketFactory(sockets, PATIENCE), options);
   }
@@ -128,10 +123,7 @@ final class LdapDirectory implements UserDirectory {
   }
 
   private static SSLSocketFactory tls(LdapSettings settings) throws GeneralSecurityException {
-    return settings.authorities().isPresent()
-        ? new SSLUtil(new PEMFileTrustManager(settings.authorities().get().toFile()))
-            .createSSLSocketFactory()
-        : SSLContext.getDefault().getSocketFactory();
+    return new DirectoryTlsSockets(settings.authorities());
   }
 
   /**

@@ -41,8 +41,8 @@ final class CoreAllocator {
     /** Lets a task leave the checkpoint at which it is suspended. */
     void wake(ScheduledTask task);
 
-    /** Ends a cancelled task that has not started. */
-    void drop(ScheduledTask task);
+    /** Ends cancelled tasks that have not started. There may be thousands. */
+    void drop(List<ScheduledTask> tasks);
   }
 
   private final int cores;
@@ -335,7 +335,9 @@ final class CoreAllocator {
       job.queued.removeIf(task -> task.cancellation.isCancelled() && dropped.add(task));
     }
     jobsWithQueue.removeIf(job -> job.queued.isEmpty());
-    dropped.forEach(actions::drop);
+    if (!dropped.isEmpty()) {
+      actions.drop(dropped);
+    }
   }
 
   private int count(ScheduledTask.State state) {

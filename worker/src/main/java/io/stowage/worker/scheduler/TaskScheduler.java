@@ -292,10 +292,14 @@ public final class TaskScheduler implements IdleCoreLender, AutoCloseable {
     }
 
     @Override
-    public void drop(ScheduledTask task) {
+    public void drop(List<ScheduledTask> tasks) {
       threads(ThreadPriority.SERVING)
           .execute(
-              () -> ((Task<?>) task).result.completeExceptionally(CancellationToken.cancelled()));
+              () ->
+                  tasks.forEach(
+                      task ->
+                          ((Task<?>) task)
+                              .result.completeExceptionally(CancellationToken.cancelled())));
     }
   }
 

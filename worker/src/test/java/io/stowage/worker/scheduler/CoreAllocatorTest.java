@@ -119,8 +119,8 @@ class CoreAllocatorTest {
     public void wake(ScheduledTask task) {}
 
     @Override
-    public void drop(ScheduledTask task) {
-      ((SimulatedTask) task).endedAt = now;
+    public void drop(List<ScheduledTask> tasks) {
+      tasks.forEach(task -> ((SimulatedTask) task).endedAt = now);
     }
   }
 

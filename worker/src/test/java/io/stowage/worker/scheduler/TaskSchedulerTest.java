@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.TaskCheckpoint;
 import io.stowage.worker.thread.ThreadPriority;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -11,8 +12,11 @@ import java.nio.ByteBuffer;
 import java.nio.channels.Pipe;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -65,6 +69,36 @@ class TaskSchedulerTest {
 
   private CompletableFuture<ThreadPriority> priorityOfSmall() {
     return scheduler.submit(job("bob"), cancellation, _ -> ThreadPriority.current());
+  }
+
+  @Test
+  void thousandsOfCancelledTasksEndOnAFewThreads() {
+    JobShare job = job("ann");
+    Set<Thread> threads = ConcurrentHashMap.newKeySet();
+    List<CompletableFuture<Integer>> tasks =
+        IntStream.range(0, 2000)
+            .mapToObj(_ -> scheduler.submit(job, cancellation, TaskSchedulerTest::computeForEver))
+            .map(
+                task ->
+                    task.exceptionally(
+                        _ -> {
+                          threads.add(Thread.currentThread());
+                          // Cleaning up takes a moment, in which the thread can take no other task.
+                          LockSupport.parkNanos(200_000);
+                          return 0;
+                        }))
+            .toList();
+
+    cancellation.cancel();
+
+    assertThat(tasks).allSatisfy(task -> assertThat(task).succeedsWithin(PATIENCE));
+    assertThat(threads).hasSizeLessThan(8);
+  }
+
+  private static int computeForEver(TaskCheckpoint checkpoint) {
+    while (true) {
+      checkpoint.check();
+    }
   }
 
   @Test

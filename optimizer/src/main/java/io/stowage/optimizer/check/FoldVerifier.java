@@ -3,7 +3,9 @@ package io.stowage.optimizer.check;
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.ImmutableSetMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimaps;
 import com.google.common.collect.SetMultimap;
+import com.google.common.collect.Sets;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -27,8 +29,11 @@ import io.stowage.model.plan.RecursiveRows;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.UnionAll;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -39,6 +44,7 @@ import java.util.stream.Stream;
 final class FoldVerifier {
   private final JobPlan plan;
   private final Set<List<Object>> visited = new HashSet<>();
+  private final Map<Integer, Boolean> foldsByOutput = new HashMap<>();
 
   /**
    * What the operators above do with some rows.
@@ -59,6 +65,15 @@ final class FoldVerifier {
       Set<Column> more = new HashSet<>(seen);
       values.flatMap(Expr::columns).forEach(more::add);
       return mayFold ? new Readers(true, countsRows, more, aggregated) : this;
+    }
+
+    /** Without what was read on the way of other columns, so that two ways can be alike. */
+    Readers within(List<Column> columns) {
+      return new Readers(
+          mayFold,
+          countsRows,
+          Set.copyOf(Sets.filter(seen, columns::contains)),
+          ImmutableSetMultimap.copyOf(Multimaps.filterKeys(aggregated, columns::contains)));
     }
 
     /** The same for the rows from which these columns are computed. */
@@ -107,11 +122,14 @@ final class FoldVerifier {
     switch (node.operator()) {
       case MaterializedScan scan -> {
         PhysicalPlan source = plan.materialized().get(scan.outputId());
-        if (source != null && visited.add(List.of(scan, readers))) {
-          check(
-              source,
-              readers.below(
-                  scan.columns(), Lists.transform(scan.positions(), source.columns()::get)));
+        if (source != null && hasFold(scan.outputId())) {
+          Readers own =
+              readers
+                  .below(scan.columns(), Lists.transform(scan.positions(), source.columns()::get))
+                  .within(source.columns());
+          if (visited.add(List.of(scan.outputId(), own))) {
+            check(source, own);
+          }
         }
       }
       case PhysicalJoin joining -> {
@@ -157,6 +175,22 @@ final class FoldVerifier {
       case StreamAggregate stream -> check(node.input(), readersIn(stream.aggregate()));
       case PhysicalOperator _ -> node.inputs().forEach(input -> check(input, Readers.EXACT));
     }
+  }
+
+  private boolean hasFold(int outputId) {
+    Boolean known = foldsByOutput.get(outputId);
+    if (known == null) {
+      known =
+          Optional.ofNullable(plan.materialized().get(outputId)).stream()
+              .flatMap(PhysicalPlan::nodes)
+              .anyMatch(
+                  node ->
+                      node.operator() instanceof Fold
+                          || (node.operator() instanceof MaterializedScan scan
+                              && hasFold(scan.outputId())));
+      foldsByOutput.put(outputId, known);
+    }
+    return known;
   }
 
   private static Readers readersIn(Aggregate aggregate) {

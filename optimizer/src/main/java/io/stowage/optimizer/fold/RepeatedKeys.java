@@ -25,7 +25,9 @@ import io.stowage.model.plan.Window;
 import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.memo.PlannerTableView;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,18 +39,38 @@ import java.util.stream.Stream;
  * Guesses whether rows can agree in some columns. It asks the statistics of whole tables, and not
  * the estimates of what filters and joins leave, which miss keys that are busy in several tables.
  */
-record RepeatedKeys(PlannerTableView tables, Map<Integer, LogicalPlan> shared) {
+final class RepeatedKeys {
   /** Columns count as unique if a table has so many different values for each row. */
   private static final double LEAST_VALUES_PER_ROW = 0.9;
 
   /** Beyond so many operators the rows are taken to repeat, which bounds the work. */
   private static final int DEEPEST = 24;
 
+  private record Question(Set<Column> columns, int depth) {}
+
+  private final PlannerTableView tables;
+  private final Map<Integer, LogicalPlan> shared;
+
+  /** A join asks about its input for each of its sides, which would double with every join. */
+  private final IdentityHashMap<LogicalPlan, Map<Question, Boolean>> answers =
+      new IdentityHashMap<>();
+
+  RepeatedKeys(PlannerTableView tables, Map<Integer, LogicalPlan> shared) {
+    this.tables = tables;
+    this.shared = shared;
+  }
+
   boolean areUnique(Collection<Column> columns, LogicalPlan plan) {
+    answers.clear();
     return areUnique(Set.copyOf(columns), plan, DEEPEST);
   }
 
   private boolean areUnique(Set<Column> columns, LogicalPlan plan, int depth) {
+    Map<Question, Boolean> known = answers.computeIfAbsent(plan, _ -> new HashMap<>());
+    return known.computeIfAbsent(new Question(columns, depth), _ -> derive(columns, plan, depth));
+  }
+
+  private boolean derive(Set<Column> columns, LogicalPlan plan, int depth) {
     RowSizeAndCancellationGuard.checkCancelled();
     return depth > 0
         && switch (plan.operator()) {

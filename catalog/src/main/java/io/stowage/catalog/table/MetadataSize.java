@@ -138,7 +138,7 @@ public final class MetadataSize {
         + (scheme.original().equals(scheme) ? 0 : of(scheme.original()));
   }
 
-  static long of(Value value) {
+  public static long of(Value value) {
     return switch (value) {
       case Value.Null _ -> 0;
       case Value.Whole _, Value.Real _ -> NUMBER;

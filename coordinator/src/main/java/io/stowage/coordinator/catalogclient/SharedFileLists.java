@@ -8,14 +8,17 @@ import io.stowage.catalog.client.ManifestReader;
 import io.stowage.catalog.reply.ManifestPosition;
 import io.stowage.catalog.reply.UnlistedFiles;
 import io.stowage.catalog.table.MetadataSize;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.table.FileSelection;
 import io.stowage.model.table.TableManifest;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * The lists of files that a coordinator's jobs have read lately. Jobs that want the same files of
@@ -74,9 +77,21 @@ public final class SharedFileLists {
     long bytes =
         MetadataSize.of(list.table())
             + list.allFiles().mapToLong(MetadataSize::of).sum()
-            + (long) BYTES_PER_WEIGHT
-                * (key.first().selection().intervals().size()
-                    + key.first().selection().subpartitions().map(Set::size).orElse(0));
+            + bytesOf(key.first().selection());
     return Ints.saturatedCast(1 + bytes / BYTES_PER_WEIGHT);
+  }
+
+  /** Each job has its own copy of these values. */
+  static long bytesOf(FileSelection selection) {
+    List<RoutingPoint> ends =
+        selection.intervals().stream()
+            .flatMap(interval -> Stream.concat(interval.from().stream(), interval.to().stream()))
+            .toList();
+    return (long) BYTES_PER_WEIGHT * selection.intervals().size()
+        + MetadataSize.ofBounds(ends)
+        + selection.subpartitions().stream()
+            .flatMap(Set::stream)
+            .mapToLong(value -> BYTES_PER_WEIGHT + MetadataSize.of(value))
+            .sum();
   }
 }

@@ -187,6 +187,7 @@ final class WavePlanner {
   private void add(FragmentDecision.Launch launch, List<StageExecution> wave) {
     replanner.adopt(launch);
     accounts.budget().reserve(launch.stage(), launch.assignments());
+    dispatcher.taskPlacement().footprint().addTasks(launch.assignments().size());
     wave.add(
         new StageExecution(
             idFor(launch.stage(), wave.size()),
@@ -273,6 +274,7 @@ final class WavePlanner {
         (FragmentDecision.Launch)
             newAdapter().decide(new ReadyFragmentFinder.Fragment(plan, Optional.empty()));
     var stage = new StageExecution(idFor(plan, 0), plan, Optional.empty(), launch.assignments());
+    dispatcher.taskPlacement().footprint().addTasks(launch.assignments().size());
     dispatcher.run(List.of(stage), thresholds.relayLimits());
     accounts.charge(List.of(stage));
     progress.sideStageFinished(stage, accounts.budget().measured());

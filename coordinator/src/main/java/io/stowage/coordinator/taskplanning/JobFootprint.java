@@ -77,6 +77,7 @@ public final class JobFootprint {
   private ClusterPlacement placement = ClusterPlacement.NONE;
   private double jobWork = 1;
   private double brief;
+  private long tasks;
 
   /** Until it is told what to {@link #expect}, it spreads all work as far as it can. */
   public JobFootprint(DataLocations data, ClusterLoad load, long attempt) {
@@ -101,6 +102,15 @@ public final class JobFootprint {
       leadersByPoints.clear();
       jobWork = stageWork;
     }
+  }
+
+  /** Counts the tasks of a stage that will run. The more a job has had, the less it is split. */
+  public void addTasks(int count) {
+    tasks += count;
+  }
+
+  long tasks() {
+    return tasks;
   }
 
   ColocationGroup group() {

@@ -17,9 +17,15 @@ import io.stowage.model.stage.NaiveShuffleMeteringPoints;
  * @param weight how many times more work each row of this stage is than a light one
  * @param cores the cores of the cluster
  * @param coresOfHolders the cores that can read one slice
+ * @param mostTasks the most that splitting may make of the tasks that it is asked about
  */
 record SplitPolicy(
-    PhysicalPlan stage, long splitRows, double weight, int cores, int coresOfHolders) {
+    PhysicalPlan stage,
+    long splitRows,
+    double weight,
+    int cores,
+    int coresOfHolders,
+    int mostTasks) {
   /** In the unit of {@link WorkEstimate}. */
   private static final double LIGHT_ROW = 50;
 
@@ -40,8 +46,14 @@ record SplitPolicy(
 
   private static final int MOST_SMALL_FILES = 8;
 
-  /** Each task has a message and a report that the coordinator keeps. */
-  private static final int MOST_TASKS = 1 << 14;
+  /** Each task has a message and a report, which the coordinator keeps until its job ends. */
+  private static final int MOST_TASKS_OF_JOB = 1 << 16;
+
+  /** A stage may take one part in so many of the tasks that its job has left. */
+  private static final int SHARES_OF_STAGES = 4;
+
+  /** A job that has none left still gets so many for each stage. */
+  private static final int FEWEST_TASKS_ALLOWED = 64;
 
   /**
    * Each split of a write makes files of its own, so it must write this much for each of its rows.
@@ -54,16 +66,29 @@ record SplitPolicy(
   /** Splits send the same groups again, but no more than one for this many rows that are read. */
   private static final int ROWS_FOR_EACH_REPEATED_GROUP = 1024;
 
-  /** For a stage that has this much work, and reads so many rows. */
+  /** For a stage that has this much work and reads so many rows, after so many other tasks. */
   static SplitPolicy of(
-      PhysicalPlan stage, long splitRows, double work, long rows, ClusterTopology topology) {
+      PhysicalPlan stage,
+      long splitRows,
+      double work,
+      double rows,
+      long earlierTasks,
+      ClusterTopology topology) {
     int cores = topology.workers().values().stream().mapToInt(it -> it.spec().cores()).sum();
     return new SplitPolicy(
         stage,
         splitRows,
         Math.clamp(work / Math.max(1, rows) / LIGHT_ROW, 1, MOST_WEIGHT),
         cores,
-        Copyset.COPIES * cores / Math.max(1, topology.workers().size()));
+        Copyset.COPIES * cores / Math.max(1, topology.workers().size()),
+        (int)
+            Math.max(FEWEST_TASKS_ALLOWED, (MOST_TASKS_OF_JOB - earlierTasks) / SHARES_OF_STAGES));
+  }
+
+  /** For a branch of a UNION ALL that reads this part of the stage's rows. */
+  SplitPolicy forShare(double share) {
+    return new SplitPolicy(
+        stage, splitRows, weight, cores, coresOfHolders, (int) Math.max(1, mostTasks * share));
   }
 
   /** How many shortest splits have as much work as so many rows. */
@@ -93,7 +118,7 @@ record SplitPolicy(
             Math.clamp(
                 2 * Math.ceilDiv(bytes, splitBytes) - 1,
                 1,
-                Math.clamp(MOST_TASKS / tasks, 1, MOST_SPLITS_TO_FIT)))
+                Math.clamp(mostTasks / tasks, 1, MOST_SPLITS_TO_FIT)))
         : 1;
   }
 
@@ -107,7 +132,7 @@ record SplitPolicy(
     if (work < FEWEST_SPLITS_OF_WORK) {
       return 1;
     }
-    long most = MOST_TASKS / tasks;
+    long most = mostTasks / tasks;
     if (stage.operator() instanceof TableWrite) {
       long largeFiles = stage.estimate().bytes() / tasks / splitRows / WRITTEN_BYTES_PER_ROW;
       most = Math.min(most, Math.max(largeFiles, Math.min(work / LONGEST_WRITE, MOST_SMALL_FILES)));
@@ -121,6 +146,6 @@ record SplitPolicy(
     long forCores =
         Math.min(SPLITS_PER_CORE * coresOfHolders, Math.ceilDiv(SPLITS_PER_CORE * cores, tasks));
     long wanted = Math.max(forCores, Math.max(rows / splitRows, work / LONGEST_SPLIT));
-    return Math.clamp(Math.min(wanted, most), 1, (int) Math.min(work, MOST_TASKS));
+    return Math.clamp(Math.min(wanted, most), 1, (int) Math.min(work, mostTasks));
   }
 }

@@ -51,6 +51,7 @@ public final class TaskPlanner {
   private final TaskPlacement taskPlacement;
   private final SplitPolicy splits;
   private final double work;
+  private final double rows;
   private final IdentityHashMap<PhysicalPlan, StageLeaf> leaves = new IdentityHashMap<>();
   private Optional<TaskPlanningResult> obstacle = Optional.empty();
 
@@ -71,8 +72,19 @@ public final class TaskPlanner {
                         node, Objects.requireNonNull(numbers.get(node)), stage, locations)));
     List<StageLeaf> all = leafNodes(stage).map(this::leaf).toList();
     this.work = WorkEstimate.of(stage, all, locations);
-    long rows = spreadLeaves(stage).stream().mapToLong(leaf -> leaf.rows(locations)).sum();
-    this.splits = SplitPolicy.of(stage, splitRows, work, rows, locations.topology());
+    this.rows = rowsOf(stage);
+    this.splits =
+        SplitPolicy.of(
+            stage, splitRows, work, rows, taskPlacement.footprint().tasks(), locations.topology());
+  }
+
+  private double rowsOf(PhysicalPlan node) {
+    return spreadLeaves(node).stream().mapToDouble(leaf -> leaf.rows(locations)).sum();
+  }
+
+  /** The parts of a stage that are split by themselves share its tasks by their rows. */
+  private SplitPolicy splitsFor(PhysicalPlan node) {
+    return splits.forShare(rowsOf(node) / Math.max(1, rows));
   }
 
   /** Large tasks are cut into splits of about {@code splitRows} rows. */
@@ -124,7 +136,8 @@ public final class TaskPlanner {
       return colocated(node);
     }
     if (StageLeaf.isLeaf(node)) {
-      return LargeScanSplitter.split(leaf(node), forSingleLeaf(leaf(node)), locations, splits);
+      return LargeScanSplitter.split(
+          leaf(node), forSingleLeaf(leaf(node)), locations, splitsFor(node));
     }
     if (node.operator() instanceof UnionAll
         && !(node.distribution() instanceof Distribution.Scattered)) {
@@ -147,7 +160,8 @@ public final class TaskPlanner {
               .findFirst()
               .map(input -> new TaskPlanningResult.NotColocated(input, scattered));
     }
-    return new SortKeySplitter(locations, splits).split(node, spreadLeaves(node), assignments);
+    return new SortKeySplitter(locations, splitsFor(node))
+        .split(node, spreadLeaves(node), assignments);
   }
 
   /** One task for each partition that has any rows. It reads that partition of every leaf. */
@@ -161,7 +175,7 @@ public final class TaskPlanner {
           newAssignment(Optional.empty(), 0, assignedInputs, taskPlacement.ofSingle(stage)));
     }
     Scheme cuts =
-        new ExchangeSplitter(locations, splits)
+        new ExchangeSplitter(locations, splitsFor(node))
             .refine(TaskBoundaryChooser.of(partitioned.scheme(), spread), spread);
     List<List<List<StageLeaf.StoredItem>>> items =
         spread.stream().map(leaf -> leaf.byPartition(cuts)).toList();
@@ -205,7 +219,7 @@ public final class TaskPlanner {
           parts
               * (stage.operator().writesFiles()
                   ? 1
-                  : splits.splitsOf(series.count() / parts, parts));
+                  : splitsFor(leaf.node()).splitsOf(series.count() / parts, parts));
       return IntStream.range(0, count)
           .mapToObj(
               i ->

@@ -55,6 +55,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedMap;
@@ -97,6 +98,9 @@ final class PlanRunnerFixture implements AutoCloseable {
 
   /** Whether workers are not told that an attempt has ended, as when its coordinator dies. */
   boolean leavesOrphans;
+
+  /** What the latest attempt has read and run. */
+  Optional<AttemptDataTracker> lastAttempt = Optional.empty();
 
   private final ClusterTopology topology;
 
@@ -175,6 +179,7 @@ final class PlanRunnerFixture implements AutoCloseable {
     JobPlan plan = checked.plan();
     try (AttemptExecution execution = intercepted(engine.open(++attempts))) {
       AttemptDataTracker data = pinTables();
+      lastAttempt = Optional.of(data);
       if (orphaned.isPresent()) {
         data.inherit(InheritedTasks.collect(execution, orphaned.getAsLong(), data.usableWorkers()));
       }

@@ -4,11 +4,18 @@ package io.stowage.model.external;
 public enum ValueConvention {
   /** Such a value is an error. */
   UNDECIDED,
-  /** Nothing shows the decimal mark, so 1.234 is read as in a clean file, and 1,234 is an error. */
+  /** Nothing shows a comma between thousands, so 1.234 is a fraction, and 1,234 is an error. */
   PRESUMED_POINT,
+  /** Nothing shows a point between thousands, so 1,234 is a fraction, and 1.234 is an error. */
+  PRESUMED_COMMA,
   DECIMAL_POINT,
   DECIMAL_COMMA,
   DAY_FIRST,
   MONTH_FIRST,
-  YEAR_FIRST
+  YEAR_FIRST;
+
+  /** The same, without its doubt about the mark between thousands. */
+  public ValueConvention mark() {
+    return this == PRESUMED_POINT ? DECIMAL_POINT : this == PRESUMED_COMMA ? DECIMAL_COMMA : this;
+  }
 }

@@ -352,7 +352,7 @@ public final class CsvColumnTally {
     List<String> remarks = new ArrayList<>();
     if (isNumber(type) ? numbers.dependsOnMark() : !isPlain) {
       switch (convention(type, options, others)) {
-        case DECIMAL_COMMA -> remarks.add("has decimal commas");
+        case DECIMAL_COMMA, PRESUMED_COMMA -> remarks.add("has decimal commas");
         case DAY_FIRST -> remarks.add("has the day before the month");
         case MONTH_FIRST -> remarks.add("has the month before the day");
         case YEAR_FIRST -> remarks.add("has the year first");

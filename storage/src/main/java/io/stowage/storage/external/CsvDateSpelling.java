@@ -37,6 +37,11 @@ final class CsvDateSpelling {
   private static final Pattern DIGITS =
       Pattern.compile("(\\d\\d)(\\d\\d)((?:1[3-9]|[2-9]\\d)?\\d\\d)((?:\\D.*)?)", Pattern.DOTALL);
 
+  /** In 08:00-12:00, as in 22:00-06:00, what looks like a zone may be the end of a slot. */
+  private static final Pattern SPAN_OF_TIMES =
+      Pattern.compile(
+          "\\h\\d\\d?:\\d\\d(?:\\x20?-\\d\\d:\\d\\d|:\\d\\d\\x20?-\\d\\d:\\d\\d:\\d\\d)$");
+
   private static final String PADDED = "31.01.2024";
   private static final Pattern SPACE = Pattern.compile("\\h");
 
@@ -65,7 +70,9 @@ final class CsvDateSpelling {
             ? Kind.DATE
             : zone == null
                 ? Kind.TIMESTAMP
-                : parts.group("zone") == null ? Kind.ABBREVIATED_ZONE : Kind.INSTANT;
+                : parts.group("zone") == null || SPAN_OF_TIMES.matcher(text).find()
+                    ? Kind.ABBREVIATED_ZONE
+                    : Kind.INSTANT;
     if (parts.group("month") != null) {
       date.addAroundMonth(parts.group("day"), monthOf(parts.group("month")), parts.group("year"));
     } else if (parts.group("month2") != null) {

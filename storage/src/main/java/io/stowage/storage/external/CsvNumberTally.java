@@ -2,6 +2,7 @@ package io.stowage.storage.external;
 
 import static io.stowage.model.external.ValueConvention.DECIMAL_COMMA;
 import static io.stowage.model.external.ValueConvention.DECIMAL_POINT;
+import static io.stowage.model.external.ValueConvention.PRESUMED_COMMA;
 import static io.stowage.model.external.ValueConvention.PRESUMED_POINT;
 import static io.stowage.model.external.ValueConvention.UNDECIDED;
 
@@ -25,6 +26,9 @@ final class CsvNumberTally {
    * Between commas, "1,2" may be a list. It chooses no reading, but puts other columns in doubt.
    */
   private boolean mayHaveDecimalCommas;
+
+  /** Whether a value such as 1,234.5 or 1.234.567 shows the mark between thousands. */
+  private boolean hasThousands;
 
   private boolean hasExponent;
 
@@ -74,6 +78,11 @@ final class CsvNumberTally {
       mayHaveDecimalCommas = true;
     } else {
       spelling.evidence().ifPresent(evidence::add);
+      hasThousands |=
+          spelling
+              .evidence()
+              .filter(mark -> text.contains(mark == DECIMAL_POINT ? "," : "."))
+              .isPresent();
     }
   }
 
@@ -83,6 +92,7 @@ final class CsvNumberTally {
     firstSections.or(other.firstSections);
     tenthSections.or(other.tenthSections);
     mayHaveDecimalCommas |= other.mayHaveDecimalCommas;
+    hasThousands |= other.hasThousands;
     hasExponent |= other.hasExponent;
     hasTrueFraction |= other.hasTrueFraction;
   }
@@ -94,9 +104,18 @@ final class CsvNumberTally {
     }
   }
 
-  /** Empty if no value shows one, and undecided if they disagree. */
+  /**
+   * Empty if no value shows one, and undecided if they disagree. A 1.5 may be a slip, so it does
+   * not show that 2,375 has a mark between thousands.
+   */
   Optional<ValueConvention> shownMark() {
-    return evidence.size() > 1 ? Optional.of(UNDECIDED) : evidence.stream().findAny();
+    return evidence.size() > 1
+        ? Optional.of(UNDECIDED)
+        : evidence.stream()
+            .findAny()
+            .map(
+                mark ->
+                    hasThousands ? mark : mark == DECIMAL_POINT ? PRESUMED_POINT : PRESUMED_COMMA);
   }
 
   boolean dependsOnMark() {
@@ -105,16 +124,17 @@ final class CsvNumberTally {
 
   /** Whether a value such as 1,249 is a fraction. */
   boolean hasFractionsUnder(ValueConvention mark) {
-    return (mark == UNDECIDED || mark == PRESUMED_POINT)
+    return (mark == UNDECIDED || mark.mark() != mark)
         ? !fractionsUnder.isEmpty()
         : fractionsUnder.contains(mark);
   }
 
   /** Whether some value has two readings, or none, under a mark that no option gave. */
   boolean isInDoubtUnder(ValueConvention mark) {
-    return (mayHaveDecimalCommas && mark != DECIMAL_COMMA)
+    return (mayHaveDecimalCommas && mark.mark() != DECIMAL_COMMA)
         || (mark == UNDECIDED && !fractionsUnder.isEmpty())
-        || (mark == PRESUMED_POINT && fractionsUnder.contains(DECIMAL_COMMA));
+        || (mark == PRESUMED_POINT && fractionsUnder.contains(DECIMAL_COMMA))
+        || (mark == PRESUMED_COMMA && fractionsUnder.contains(DECIMAL_POINT));
   }
 
   boolean hasExponent() {

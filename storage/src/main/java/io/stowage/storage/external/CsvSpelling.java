@@ -58,7 +58,7 @@ record CsvSpelling(
     DATE,
     TIMESTAMP,
     INSTANT,
-    /** A time in a zone such as IST or CST, which has several meanings. */
+    /** A time whose zone has several meanings, as IST has, or may be none, as in 08:00-12:00. */
     ABBREVIATED_ZONE,
     /** Such as 1.2.2019. */
     DATE_OR_VERSION,

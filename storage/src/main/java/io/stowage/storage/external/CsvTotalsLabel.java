@@ -7,7 +7,8 @@ import java.util.stream.IntStream;
 
 /**
  * Tells whether a row is labelled as a total. Its numbers are never added up, since those of clean
- * files add up by chance. {@code Total,,12} is such a row, and {@code Total Oil,Paris,12} is not.
+ * files add up by chance. {@code March,Total,12,EUR} is such a row, and {@code Total Oil,Paris,12}
+ * is not.
  */
 final class CsvTotalsLabel {
   private static final String WORDS =
@@ -26,14 +27,14 @@ final class CsvTotalsLabel {
             .mapToObj(cell -> cells.string(cell).strip())
             .filter(text -> !text.isEmpty())
             .toList();
-    boolean hasGap = filled.size() < width;
-    if (filled.size() < 2
-        || !(LABEL.matcher(filled.getFirst()).matches()
-            || (hasGap && LONG_LABEL.matcher(filled.getFirst()).matches()))) {
-      return false;
-    }
-    List<Kind> others = filled.stream().skip(1).map(text -> CsvSpelling.of(text).kind()).toList();
-    return others.stream().anyMatch(Kind.NUMBERS::contains)
-        && others.stream().allMatch(kind -> Kind.NUMBERS.contains(kind) || kind == Kind.MISSING);
+    List<Kind> kinds = filled.stream().map(text -> CsvSpelling.of(text).kind()).toList();
+    boolean hasLongLabel =
+        filled.size() < width
+            && filled.stream().limit(1).anyMatch(LONG_LABEL.asMatchPredicate())
+            && kinds.stream()
+                .skip(1)
+                .allMatch(kind -> Kind.NUMBERS.contains(kind) || kind == Kind.MISSING);
+    return kinds.stream().anyMatch(Kind.NUMBERS::contains)
+        && (hasLongLabel || filled.stream().anyMatch(LABEL.asMatchPredicate()));
   }
 }

@@ -37,7 +37,8 @@ record ExternalReadOptions(
     Map<String, DataType> types,
     Set<String> unrounded,
     Set<String> excluded,
-    boolean hivePartitioning) {
+    boolean hivePartitioning,
+    boolean isOfCopy) {
   static ExternalReadOptions of(ExternalTableName call) {
 
     call.requireKnownOptions();
@@ -67,7 +68,8 @@ record ExternalReadOptions(
         types,
         unrounded,
         excludedBy(call),
-        truth(call, "hive_partitioning"));
+        truth(call, "hive_partitioning"),
+        call.option(ExternalTableName.AS_COPY).isPresent());
   }
 
   static Set<String> excludedBy(ExternalTableName call) {
@@ -105,6 +107,9 @@ record ExternalReadOptions(
   private static CsvReadOptions csv(ExternalTableName call, List<String> columns) {
     Map<String, String> given =
         new HashMap<>(Maps.filterKeys(call.options(), CsvReadOptions.NAMES::contains));
+    if (call.option(ExternalTableName.AS_COPY).isPresent()) {
+      return new CsvReadOptions(given).forCopy().checked();
+    }
     if (columns.size() == 1 && new CsvReadOptions(given).deniesHeader()) {
       given.putIfAbsent("delimiter", ",");
     }

@@ -253,7 +253,10 @@ final class ListedFilesTable implements ExternalTable {
   }
 
   private void addColumn(String name, String stored) {
-    Optional<DataType> inFiles = inferred(stored).flatMap(schema::typeOf);
+    Optional<DataType> inFiles =
+        inferred(stored)
+            .flatMap(schema::typeOf)
+            .map(found -> suitsFolders(stored, found) ? found : DataType.TEXT);
     boolean isInferred = !options.types().containsKey(name);
     Optional<DataType> declared = Optional.ofNullable(options.types().get(name));
     Optional<DataType> inFolders =
@@ -280,6 +283,16 @@ final class ListedFilesTable implements ExternalTable {
             guessed,
             options.unrounded().contains(name),
             ExternalColumn.IcebergDetails.NONE));
+  }
+
+  /** In CSV an empty text suits any type, but in the name of a folder it does not. */
+  private boolean suitsFolders(String stored, DataType type) {
+    return options.csv().isEmpty()
+        || folderFields().stream().noneMatch(field -> field.name().equals(stored))
+        || type.equals(DataType.TEXT)
+        || paths.stream()
+            .map(path -> HivePartitionColumns.textsOf(path).get(stored))
+            .noneMatch(Optional.of("")::equals);
   }
 
   /** Any value suits a column that is known to be text, and all that were seen may be plain. */
@@ -423,7 +436,8 @@ final class ListedFilesTable implements ExternalTable {
         columns,
         List.copyOf(schema.columns().keySet()),
         new TextConventions(conventions, schema.delimiters(), zone.name()),
-        isSampled() && options.columns().isEmpty());
+        isSampled() && options.columns().isEmpty(),
+        options.isOfCopy());
   }
 
   @Override

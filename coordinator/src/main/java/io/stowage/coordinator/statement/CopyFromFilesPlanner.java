@@ -54,6 +54,7 @@ record CopyFromFilesPlanner(PlanningSnapshot snapshot, SqlStatement.CopyFromFile
         read.stream()
             .map(field -> SqlIdentifiers.quote(field.name()) + " " + PgType.of(field))
             .collect(Collectors.joining(", ")));
+    options.put(ExternalTableName.AS_COPY, "true");
     String unrounded =
         namesOf(read.stream().filter(field -> ExternalColumn.holdsIntegers(field.type())));
     if (!unrounded.isEmpty()) {

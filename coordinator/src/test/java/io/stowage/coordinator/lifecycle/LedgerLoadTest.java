@@ -34,7 +34,7 @@ class LedgerLoadTest extends ExternalFilesTestBase {
     write("in/b.csv", "k,note\n1,a\n2,b\n");
     assertThat(load()).isEqualTo("COPY 2");
     assertThat(load()).isEqualTo("COPY 0");
-    write("in/a's.csv", "NOTE;K\r\nc;3\r\n");
+    write("in/a's.csv", "NOTE,K\r\nc,3\r\n");
     assertThat(load()).isEqualTo("COPY 1");
     assertThat(run("SELECT * FROM t ORDER BY k")).isEqualTo("1|a\n2|b\n3|c");
     assertThat(run("SELECT url FROM t_files ORDER BY url"))

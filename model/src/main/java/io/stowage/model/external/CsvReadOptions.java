@@ -45,6 +45,9 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
    */
   private static final String DECLARED_NAMES = "declared_names";
 
+  /** Present for a COPY. It says whether that has given HEADER. */
+  private static final String COPY_GAVE_HEADER = "copy_gave_header";
+
   public CsvReadOptions {
     given = Map.copyOf(given);
   }
@@ -64,6 +67,38 @@ public record CsvReadOptions(Map<String, String> given) implements ExternalFileF
     Map<String, String> all = new HashMap<>(given);
     all.put("trim", "false");
     return new CsvReadOptions(all);
+  }
+
+  /** Whatever is not given is as in PostgreSQL's COPY, and nothing is found in the files. */
+  public CsvReadOptions forCopy() {
+    Map<String, String> all =
+        new HashMap<>(
+            Map.of(
+                "header",
+                "false",
+                "trim",
+                "false",
+                "empty_rows",
+                "true",
+                "skip",
+                "0",
+                "skip_after_header",
+                "0",
+                "skip_footer",
+                "0"));
+    quote().ifPresent(quote -> all.put("escape", quote.toString()));
+    all.putAll(given);
+    all.put(COPY_GAVE_HEADER, String.valueOf(header().isPresent()));
+    return new CsvReadOptions(all);
+  }
+
+  public boolean isOfCopy() {
+    return given.containsKey(COPY_GAVE_HEADER);
+  }
+
+  /** Whether there is no header only because a COPY has not said that there is one. */
+  public boolean mayHaveForgottenHeader() {
+    return !truth(COPY_GAVE_HEADER).orElse(true);
   }
 
   public CsvReadOptions withDeclaredNames(Set<String> names) {

@@ -2,7 +2,9 @@ package io.stowage.model.external;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * What a worker needs to know of an external table, apart from which files to read.
@@ -12,6 +14,7 @@ import java.util.List;
  *     has them. Without any, names are matched exactly.
  * @param sampled whether only some files have decided the columns. Any other that has one more has
  *     the job planned again, with all files.
+ * @param isOfCopy whether a file that lacks one of the columns is an error, and gives no NULLs
  */
 public record ExternalSource(
     Location location,
@@ -19,7 +22,8 @@ public record ExternalSource(
     List<ExternalColumn> columns,
     List<String> storedNames,
     TextConventions conventions,
-    boolean sampled) {
+    boolean sampled,
+    boolean isOfCopy) {
   public ExternalSource {
     columns = List.copyOf(columns);
     storedNames = List.copyOf(storedNames);
@@ -27,7 +31,26 @@ public record ExternalSource(
 
   public ExternalSource(
       Location location, ExternalFileFormat format, List<ExternalColumn> columns) {
-    this(location, format, columns, List.of(), TextConventions.NONE, false);
+    this(location, format, columns, List.of(), TextConventions.NONE, false, false);
+  }
+
+  /** The stored names that a file with rows must have. Its folders and its URL give the others. */
+  public List<String> requiredIn(ExternalFile file) {
+    return IntStream.range(0, isOfCopy ? columns.size() : 0)
+        .filter(column -> !file.constants().containsKey(column))
+        .mapToObj(column -> columns.get(column).name())
+        .toList();
+  }
+
+  /** Throws unless a file whose {@linkplain #respell names} these are has all that it must. */
+  public void requireColumns(ExternalFile file, Collection<String> names) {
+    List<String> missing = requiredIn(file).stream().filter(name -> !names.contains(name)).toList();
+    if (!missing.isEmpty()) {
+      throw new StowageException(
+          SqlState.UNDEFINED_COLUMN,
+          "%s has no column \"%s\"; it has %.200s. Mend the file, or list only the columns that every file has"
+              .formatted(file.object().url(), missing.getFirst(), names));
+    }
   }
 
   /** The names of one file's columns, as {@link #columns} spells them. */

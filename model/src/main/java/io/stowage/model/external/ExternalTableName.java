@@ -39,6 +39,9 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
    */
   private static final String OF_VIEW = "0view";
 
+  /** The option by which a COPY has its files read by its own, stricter rules. */
+  public static final String AS_COPY = "as_copy";
+
   private static final String FILENAME = "filename";
 
   private static final List<String> OF_PARQUET =
@@ -130,7 +133,7 @@ public record ExternalTableName(String function, List<String> urls, Map<String, 
           case READ_POSTGRES -> List.of("types", "connections");
           default -> OF_ICEBERG;
         };
-    if (!known.contains(name)) {
+    if (!known.contains(name) && !(name.equals(AS_COPY) && !takesNames(function))) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
           "%s has no option \"%s\"; it has %s. Credentials belong in CREATE LOCATION"

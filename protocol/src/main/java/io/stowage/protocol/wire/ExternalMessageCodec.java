@@ -88,6 +88,7 @@ final class ExternalMessageCodec {
         ExternalProto.ExternalSource.newBuilder()
             .addAllColumns(each(source.columns(), ExternalMessageCodec::encode))
             .setSampled(source.sampled())
+            .setIsOfCopy(source.isOfCopy())
             .addAllStoredNames(source.storedNames());
     message
         .setDelimiters(source.conventions().delimiters())
@@ -142,7 +143,8 @@ final class ExternalMessageCodec {
         each(message.getColumnsList(), ExternalMessageCodec::decode),
         message.getStoredNamesList(),
         new TextConventions(conventions, message.getDelimiters(), message.getTimeZone()),
-        message.getSampled());
+        message.getSampled(),
+        message.getIsOfCopy());
   }
 
   private static ExternalProto.ExternalColumn encode(ExternalColumn column) {

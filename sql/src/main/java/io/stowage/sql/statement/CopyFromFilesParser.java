@@ -26,7 +26,13 @@ record CopyFromFilesParser(TokenCursor tokens) {
 
   /** The table decides these. */
   private static final Set<String> OF_THE_TABLE =
-      Set.of("columns", "types", "unrounded", "exclude", "return_bad_lines");
+      Set.of(
+          "columns",
+          "types",
+          "unrounded",
+          "exclude",
+          "return_bad_lines",
+          ExternalTableName.AS_COPY);
 
   SqlStatement parse(String text, String table, List<SqlToken> columns) {
     SqlToken url = tokens.take();

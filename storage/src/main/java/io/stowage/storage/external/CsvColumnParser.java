@@ -25,6 +25,8 @@ import java.util.regex.Pattern;
 final class CsvColumnParser {
   private static final Pattern ZERO_FRACTION = Pattern.compile("(?<=\\d)\\.0*$");
 
+  private static final Pattern PADDING = Pattern.compile("^(?:\\+|(-))?0*(?=\\d)");
+
   private final ExternalColumn column;
   private final DataType type;
   private final ValueConvention convention;
@@ -59,18 +61,20 @@ final class CsvColumnParser {
     this.width = rows.layout().names().size();
     this.isNumber = CsvColumnTally.isNumber(type);
     this.hasMarkers =
-        (isNumber || type.isDateOrTime()) && (!column.guessed() || rows.layout().mayHaveMarkers());
+        !options.isOfCopy()
+            && (isNumber || type.isDateOrTime())
+            && (!column.guessed() || rows.layout().mayHaveMarkers());
     this.convention =
         isNumber
             ? options.decimal().orElse(decimalMark(conventions, column.name(), rows.layout()))
             : options.dateOrder().orElse(conventions.of(column.name()));
-    this.trustsPoints =
-        convention == ValueConvention.DECIMAL_POINT || convention == ValueConvention.PRESUMED_POINT;
+    this.trustsPoints = convention.mark() == ValueConvention.DECIMAL_POINT;
     for (Kind kind : Kind.values()) {
       boolean hasPoint = kind == Kind.FRACTION || kind == Kind.LONG_FRACTION;
       if (kind == Kind.TWO_NUMBERS
           ? trustsPoints && suits(type, Kind.FRACTION)
-          : suits(type, kind) && !(hasPoint && convention == ValueConvention.DECIMAL_COMMA)) {
+          : suits(type, kind)
+              && !(hasPoint && convention.mark() == ValueConvention.DECIMAL_COMMA)) {
         plainKinds.add(kind);
       }
     }
@@ -85,8 +89,7 @@ final class CsvColumnParser {
         && sample.delimiters().equals(String.valueOf(delimiter))) {
       return shown;
     }
-    boolean hasPoints =
-        shown == ValueConvention.DECIMAL_POINT || shown == ValueConvention.PRESUMED_POINT;
+    boolean hasPoints = shown.mark() == ValueConvention.DECIMAL_POINT;
     return delimiter == ',' || (delimiter != ';' && hasPoints)
         ? ValueConvention.PRESUMED_POINT
         : ValueConvention.UNDECIDED;
@@ -121,6 +124,13 @@ final class CsvColumnParser {
   }
 
   Vector parse(UnparsedCells cells) {
+    boolean hasOption =
+        isNumber
+            ? options.decimal().isPresent()
+            : type.isDateOrTime() && options.dateOrder().isPresent();
+    if (options.isOfCopy() && !hasOption) {
+      return parseAsWritten(cells);
+    }
     if (type.equals(DataType.TEXT)) {
       requireText(cells);
     } else if (needsRespelling || !mayParseAsItIs(cells)) {
@@ -131,6 +141,17 @@ final class CsvColumnParser {
     } catch (StowageException _) {
       needsRespelling = true;
       return parseRespelled(cells);
+    }
+  }
+
+  private Vector parseAsWritten(UnparsedCells cells) {
+    try {
+      return DelimitedTextReader.parse(cells, position, width, column.field());
+    } catch (StowageException e) {
+      for (int cell = position; cell < cells.rows() * width; cell += width) {
+        requireValue(cells, cell, cells, cell);
+      }
+      throw e;
     }
   }
 
@@ -207,11 +228,11 @@ final class CsvColumnParser {
     }
   }
 
-  private void requireValue(UnparsedCells cells, int cell, UnparsedCells plain, int row) {
+  private void requireValue(UnparsedCells cells, int cell, UnparsedCells plain, int plainCell) {
     rows.check(cells, cell);
     try {
-      if (!plain.isNull(row)) {
-        var _ = DelimitedTextReader.value(plain, row, column.field());
+      if (!plain.isNull(plainCell)) {
+        var _ = DelimitedTextReader.value(plain, plainCell, column.field());
       }
     } catch (StowageException e) {
       throw rows.withLocation(cells, cell, e);
@@ -227,8 +248,12 @@ final class CsvColumnParser {
 
   private String respell(String text) {
     boolean isDeclaredDate = type.isDateOrTime() && !column.guessed();
-    Optional<String> day = isDeclaredDate ? SpreadsheetDayNumbers.momentOf(text) : Optional.empty();
+    Optional<String> day =
+        isDeclaredDate && !options.isOfCopy()
+            ? SpreadsheetDayNumbers.momentOf(text)
+            : Optional.empty();
     if (day.isPresent()) {
+      requireNoLostZero(text);
       return day.get();
     }
     CsvSpelling spelling =
@@ -242,8 +267,8 @@ final class CsvColumnParser {
       if (column.guessed() && !suits(type, kind)) {
         throw misfit(text, kind);
       }
-      boolean isPadded = kind == Kind.CODE && convention == ValueConvention.DECIMAL_COMMA;
-      return isPadded ? text.replace(".", "").replace(',', '.') : text;
+      String unpadded = PADDING.matcher(text.strip()).replaceFirst("$1");
+      return isNumber && kind == Kind.CODE && !unpadded.equals(text) ? respell(unpadded) : text;
     }
     String plain = readingOf(text, spelling).orElseThrow(() -> doubt(text, spelling));
     if (kind == Kind.SHORT_DATE
@@ -263,12 +288,27 @@ final class CsvColumnParser {
     return plain;
   }
 
+  /** A spreadsheet that takes 040326 for a number saves it as 40326. */
+  private void requireNoLostZero(String dayNumber) {
+    if (options
+        .dateOrder()
+        .flatMap(
+            order ->
+                CsvDateSpelling.ofDigits("0" + dayNumber.strip())
+                    .flatMap(date -> date.under(order)))
+        .isPresent()) {
+      throw misfit(
+          "\"%s\" may be a spreadsheet's day number, or a date that has lost its first zero; mend the value, leave out date_order for day numbers, or keep the text with %s"
+              .formatted(dayNumber, types(DataType.TEXT)));
+    }
+  }
+
   private Optional<String> readingOf(String text, CsvSpelling spelling) {
     Kind kind = spelling.kind();
-    if (convention == ValueConvention.PRESUMED_POINT) {
+    if (convention.mark() != convention) {
       return spelling
-          .under(ValueConvention.DECIMAL_POINT)
-          .filter(_ -> kind != Kind.TWO_NUMBERS || text.contains("."));
+          .under(convention.mark())
+          .filter(_ -> kind != Kind.TWO_NUMBERS || text.contains(trustsPoints ? "." : ","));
     }
     if (isNumber
         && convention == ValueConvention.UNDECIDED
@@ -303,7 +343,7 @@ final class CsvColumnParser {
             ? isAmbiguous
                 ? "may have a decimal mark or a mark between thousands"
                 : "does not have the decimal mark that is expected, which is a "
-                    + (convention == ValueConvention.DECIMAL_COMMA ? "comma" : "point")
+                    + (convention.mark() == ValueConvention.DECIMAL_COMMA ? "comma" : "point")
             : isAmbiguous
                 ? "may be a date whose order of day, month and year is not known"
                 : "is a date with another order of day and month than is expected";

@@ -39,6 +39,8 @@ final class CsvLayoutDetector {
   /** A header without any rows is otherwise more often a row, or a file of another format. */
   private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][^<>{}=@]*|\\?column\\?");
 
+  private static final Pattern TSV_NAME = Pattern.compile("(?is).*\\.tsv(\\.gz|\\.zst)?");
+
   private final Head head;
   private final CsvReadOptions options;
   private final CsvSyntax syntax;
@@ -93,13 +95,17 @@ final class CsvLayoutDetector {
       return detect(start, options.keepingSpaces(), mayGrow);
     }
     Matcher sep = SEP_LINE.matcher(start.latin());
-    boolean hasSep = sep.lookingAt();
+    boolean hasSep = !options.isOfCopy() && sep.lookingAt();
     Head head = hasSep ? start.after(sep.end(), 1) : start;
     Optional<Character> delimiter =
         options
             .delimiter()
             .or(() -> hasSep ? Optional.of(sep.group(1).charAt(0)) : Optional.empty())
-            .or(() -> FolderMarkers.delimiterOf(ExternalUrls.nameOf(head.url())));
+            .or(() -> FolderMarkers.delimiterOf(ExternalUrls.nameOf(head.url())))
+            .or(
+                () ->
+                    Optional.of(TSV_NAME.matcher(head.url()).matches() ? '\t' : ',')
+                        .filter(_ -> options.isOfCopy()));
     CsvHeadRows split =
         delimiter.isEmpty() && isWrittenByCopy(head)
             ? CsvHeadRows.ofUnmarkedPart(head, options)
@@ -134,6 +140,11 @@ final class CsvLayoutDetector {
     }
     if (options.trim().isEmpty() && syntax.trim()) {
       notes.add("the spaces around values are dropped");
+    }
+    if (options.mayHaveForgottenHeader()
+        && !rows.isEmpty()
+        && declaredNamesIn(rows.getFirst()) > 0) {
+      throw error(rows.getFirst(), "it names a column; say HEADER, or HEADER false if it is a row");
     }
     if (options.deniesHeader() || rows.isEmpty()) {
 

@@ -38,6 +38,10 @@ final class CsvRowReader implements AutoCloseable {
   private final byte[] markedQuotedName;
   private final LineCountingInput bytes;
   private final CsvFileTokenizer tokenizer;
+
+  /** That one, or for a COPY the one that reads quotes as PostgreSQL does. */
+  private final LineTokenizer splitter;
+
   private UnparsedCells previous = new UnparsedCells();
 
   private final Set<String> notes = new LinkedHashSet<>();
@@ -79,6 +83,21 @@ final class CsvRowReader implements AutoCloseable {
         (BYTE_ORDER_MARK + quote + name + quote).getBytes(StandardCharsets.UTF_8);
     this.bytes = new LineCountingInput(input);
     this.tokenizer = new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1);
+    CsvSyntax syntax = layout.syntax();
+    this.splitter =
+        options.isOfCopy() && !syntax.trim() && quote != CsvSyntax.NO_QUOTE
+            ? new CsvTokenizer(
+                bytes,
+                new TextFileDialect.Csv(
+                    syntax.delimiter(),
+                    quote,
+                    syntax.escape(),
+                    syntax.nullText(),
+                    false,
+                    Set.of(),
+                    Set.of()),
+                List.of())
+            : tokenizer;
     if (!startsFile) {
       bytes.startAfterLineFeed();
     }
@@ -177,7 +196,7 @@ final class CsvRowReader implements AutoCloseable {
       if (!bytes.startRow()) {
         return false;
       }
-      isSplit = tokenizer.split(cells);
+      isSplit = splitter.split(cells);
       if (isSplit) {
         return true;
       }
@@ -196,14 +215,15 @@ final class CsvRowReader implements AutoCloseable {
 
   private boolean isRow(UnparsedCells cells) {
     int width = cells.openWidth();
-    if (layout.passesOver(cells, tokenizer.rowHasQuotes())) {
+    boolean mayBePassedOver = !options.isOfCopy() || !layout.keepsEmptyRows();
+    if (mayBePassedOver && layout.passesOver(cells, tokenizer.rowHasQuotes())) {
       if (width == layout.width()) {
         notes.add(
             "lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
       }
       return false;
     }
-    if (hasHeadersTexts(cells) && repeatsHeader()) {
+    if (!options.isOfCopy() && hasHeadersTexts(cells) && repeatsHeader()) {
       notes.add("lines that repeat the header are passed over");
       return false;
     }
@@ -245,6 +265,10 @@ final class CsvRowReader implements AutoCloseable {
 
   private StowageException wrongWidth(UnparsedCells cells) {
     int width = cells.openWidth();
+    if (width == 1 && cells.openRowIsEmpty()) {
+      return CsvErrors.format(
+          url, line(), "it is empty; delete it, or pass over empty rows with EMPTY_ROWS false");
+    }
     String problem =
         width == layout.width()
             ? "it has a value in a column that has no name, and no values in the first rows; name that column in the header"

@@ -6,6 +6,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
+import io.stowage.model.external.ExternalFile;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
@@ -59,6 +60,9 @@ final class CsvSplitReader implements FileColumnReader {
     }
     CsvLayout layout = text.layout();
     List<String> names = source.respell(text.url(), layout.names());
+    if (!names.isEmpty()) {
+      requireColumns(source, split.file(), names, layout);
+    }
     long from = text.lineStartFrom(split.offset());
     long to = text.lineStartFrom(split.end());
     text.expect(from, to);
@@ -76,6 +80,20 @@ final class CsvSplitReader implements FileColumnReader {
       }
     }
     this.width = (int) types.stream().filter(Optional::isPresent).count();
+  }
+
+  /** Without a header, a value too many may be half of another, as in 12,50. */
+  private static void requireColumns(
+      ExternalSource source, ExternalFile file, List<String> names, CsvLayout layout) {
+    source.requireColumns(file, names);
+    List<String> filled = source.columns().stream().map(ExternalColumn::name).toList();
+    if (source.isOfCopy() && !layout.hasHeader() && !filled.containsAll(names)) {
+      throw CsvErrors.format(
+          file.object().url(),
+          layout.rowsLine(),
+          "it has %d values, which is more than the columns that the COPY fills"
+              .formatted(names.size()));
+    }
   }
 
   @Override

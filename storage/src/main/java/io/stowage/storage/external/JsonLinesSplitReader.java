@@ -54,6 +54,9 @@ final class JsonLinesSplitReader implements FileColumnReader {
   /** Most lines have the keys of the line before them, in the same order. */
   private final List<KnownKey> lastKeys = new ArrayList<>();
 
+  /** Present in the split that starts the file, which answers for the keys of all its lines. */
+  private final Optional<JsonKeyCheck> keyCheck;
+
   private final ArrayWriter array = new ArrayWriter();
 
   JsonLinesSplitReader(
@@ -81,6 +84,10 @@ final class JsonLinesSplitReader implements FileColumnReader {
     long to = text.lineStartFrom(split.end());
     text.expect(from, to);
     this.lines = new JsonLineReader(text, from, to);
+    this.keyCheck =
+        split.offset() == 0
+            ? Optional.of(new JsonKeyCheck(source, split.file(), text, to, this::columnNameOf))
+            : Optional.empty();
   }
 
   @Override
@@ -94,8 +101,10 @@ final class JsonLinesSplitReader implements FileColumnReader {
   public @Nullable Batch next() {
     List<JsonSpan> objects = lines.next();
     if (objects.isEmpty()) {
+      keyCheck.ifPresent(JsonKeyCheck::finish);
       return null;
     }
+    keyCheck.ifPresent(check -> check.look(objects));
     List<TextVectorBuilder> columns =
         wanted.stream().map(_ -> new TextVectorBuilder(objects.size())).toList();
     JsonSpan[] values = new JsonSpan[wanted.size()];

@@ -71,6 +71,9 @@ final class ParquetSplitReader implements FileColumnReader {
       List<String> names =
           source.respell(
               object.object().url(), columns.stream().map(ParquetSchemaNode::name).toList());
+      if (file.reader().getFileMetaData().numRows() > 0) {
+        source.requireColumns(split.file(), names);
+      }
       this.calendar = SparkLegacyCalendar.of(file.reader().getFileMetaData());
       this.stored =
           IntStream.range(0, wanted.size())

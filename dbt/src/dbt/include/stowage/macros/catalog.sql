@@ -8,6 +8,18 @@
   to_regclass({{ stowage_literal(relation.include(database=false) | string) }})
 {%- endmacro %}
 
+{# The names of what a view reads. As in all system tables, they have no quotes, and no schema if that is `public`. #}
+{% macro stowage_inputs_of(view) %}
+  {% set name = view.identifier if view.schema == 'public' else view.schema ~ '.' ~ view.identifier %}
+  {% set query = 'select input from system.view_inputs where view_name = ' ~ stowage_literal(name) %}
+  {{ return(run_query(query).rows | map('first') | sort) }}
+{% endmacro %}
+
+{% macro stowage_oid_of_input(name) -%}
+  {%- set schema, table = name.split('.') if '.' in name else ('public', name) -%}
+  to_regclass(quote_ident({{ stowage_literal(schema) }}) || '.' || quote_ident({{ stowage_literal(table) }}))
+{%- endmacro %}
+
 {% macro stowage_kind_of(class) -%}
   case {{ class }}.relkind when 'v' then 'view' when 'm' then 'materialized_view' else 'table' end
 {%- endmacro %}

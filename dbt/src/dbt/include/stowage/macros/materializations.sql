@@ -23,8 +23,8 @@
   {% set relation = this.incorporate(type='view') %}
   {% call(existing) stowage_building(relation) %}
     {% do get_assert_columns_equivalent(sql) if config.get('contract').enforced %}
-    {% set columns, whole = stowage_fingerprints(sql) %}
-    {% if existing and whole in existing.definition and not should_full_refresh() %}
+    {% set columns, whole, is_current = stowage_fingerprints(sql, relation, existing) %}
+    {% if is_current and not should_full_refresh() %}
       {% do store_raw_result('main', message='UNCHANGED', code='UNCHANGED', rows_affected=-1) %}
     {% else %}
       {% do adapter.drop_relation(relation) if existing and columns not in existing.definition %}
@@ -42,11 +42,11 @@
 {% materialization materialized_view, adapter='stowage' %}
   {% set relation = this.incorporate(type='materialized_view') %}
   {% call(existing) stowage_building(relation) %}
-    {% set columns, whole = stowage_fingerprints(sql) %}
+    {% set columns, whole, is_current = stowage_fingerprints(sql, relation, existing) %}
     {% do stowage_drop_undeclared(relation) if existing %}
     {% call statement('main') %}
       {{ config.get('sql_header') or '' }}
-      {% if existing and whole in existing.definition and not should_full_refresh() %}
+      {% if is_current and not should_full_refresh() %}
         refresh materialized view {{ relation }}
       {% else %}
         create or replace materialized view {{ relation }} {{ stowage_layout_clauses() }} as ( /* {{ whole }} */
@@ -80,12 +80,29 @@
   {{ run_hooks(post_hooks, inside_transaction=False) }}
 {% endmacro %}
 
-{# Marks for a view's text: of its columns, and of those together with its query and layout. #}
-{% macro stowage_fingerprints(query) %}
+{#
+  Marks for a view's text: of its columns, and of all that a view fixes when it is created. That is its query,
+  layout and time zone, and the columns of its inputs, which decide what a `*` stands for.
+  The third result says whether the existing view has that mark, and has not followed an input to another name.
+#}
+{% macro stowage_fingerprints(query, relation, existing) %}
   {% set probe = make_temp_relation(this, '__dbt_columns') %}
   {% do run_query('create temporary view ' ~ probe ~ ' as (' ~ query ~ '\n)') %}
   {% set found = adapter.get_columns_in_relation(probe) %}
+  {% set inputs = stowage_inputs_of(probe) %}
+  {% set meaning %}
+    select pg_get_viewdef({{ stowage_oid_of(probe) }}), current_setting('TimeZone')
+    {% for input in inputs %}
+      union all
+      select {{ stowage_literal(input) }} || ' ' || attnum, attname || ' ' || format_type(atttypid, atttypmod)
+      from pg_catalog.pg_attribute
+      where attrelid = {{ stowage_oid_of_input(input) }} and attnum > 0 and not attisdropped
+    {% endfor %}
+    order by 1
+  {% endset %}
+  {% set fixed = [query, config.get('sql_header'), stowage_layout_clauses(), run_query(meaning).rows | map('list') | list] %}
   {% do run_query('drop view ' ~ probe) %}
   {% set columns = 'dbt ' ~ local_md5(found | map(attribute='name') | list ~ found | map(attribute='dtype') | list) %}
-  {{ return((columns, columns ~ ' ' ~ local_md5(query ~ stowage_layout_clauses()))) }}
+  {% set whole = columns ~ ' ' ~ local_md5(fixed | string) %}
+  {{ return((columns, whole, existing and whole in existing.definition and stowage_inputs_of(relation) == inputs)) }}
 {% endmacro %}

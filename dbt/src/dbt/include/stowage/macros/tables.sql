@@ -94,10 +94,13 @@
   {{ return(get_incremental_delete_insert_sql(arguments) if arguments['unique_key'] else get_incremental_append_sql(arguments)) }}
 {% endmacro %}
 
-{# A batch replaces the rows of its period. #}
+{#
+  A batch replaces the rows of its period. The bounds have no type, as in dbt's own filter on the batch's
+  inputs, so that a TIMESTAMP or a DATE ignores their offset in both, whatever the session's zone is.
+#}
 {% macro stowage__get_incremental_microbatch_sql(arguments) %}
   delete from {{ arguments['target_relation'] }}
-  where {{ config.get('event_time') }} >= '{{ model.batch.event_time_start }}'::timestamptz
-    and {{ config.get('event_time') }} < '{{ model.batch.event_time_end }}'::timestamptz;
+  where {{ config.get('event_time') }} >= '{{ model.batch.event_time_start }}'
+    and {{ config.get('event_time') }} < '{{ model.batch.event_time_end }}';
   {{ get_incremental_append_sql(arguments) }}
 {% endmacro %}

@@ -9,6 +9,7 @@ import shutil
 import sys
 from pathlib import Path
 from typing import Any
+from unittest import mock
 from urllib.parse import urlparse
 
 os.environ.update(DO_NOT_TRACK="1", DBT_SEND_ANONYMOUS_USAGE_STATS="false")
@@ -57,10 +58,47 @@ class Target:
         places = ["--project-dir", str(self.folder), "--profiles-dir", str(self.folder)]
         return dbtRunner().invoke([*words, "--quiet", "--vars", json.dumps(self.settings | variables), *places])
 
+    def model(self, name: str, settings: str, query: str) -> None:
+        (self.folder / f"models/{name}.sql").write_text(f"{{{{ config({settings}) }}}} {query}")
+
     def build(self, day: int, *words: str) -> None:
         period = ["--event-time-start", "2024-01-01", "--event-time-end", f"2024-01-0{day + 1}"]
         outcome = self.dbt("build", *period, *words, day=day)
         assert outcome.success, outcome.exception
+
+
+def check_batches_in_other_zones(ours: Target) -> None:
+    """A batch replaces its own day, whatever the type of its event time."""
+    ours.rows("""CREATE TABLE raw.hours AS SELECT at, at::date AS day, at AT TIME ZONE 'UTC' AS instant
+                 FROM (SELECT timestamp '2024-01-01' + i * interval '1 hour' AS at FROM generate_series(0, 71) i) h""")
+    columns = ("at", "day", "instant")
+    for column in columns:
+        ours.model(f"zoned_{column}", f"event_time='{column}'", "select * from raw.hours")
+        batches = "materialized='incremental', incremental_strategy='microbatch', batch_size='day', begin='2024-01-01'"
+        ours.model(f"batched_{column}", f"{batches}, event_time='{column}'", f"select * from {{{{ ref('zoned_{column}') }}}}")
+    for zone, first, end in (("America/New_York", 1, 4), ("Europe/Berlin", 2, 3)):
+        period = ["--event-time-start", f"2024-01-0{first}", "--event-time-end", f"2024-01-0{end}"]
+        with mock.patch.dict(os.environ, PGTZ=zone):
+            assert ours.dbt("run", "--select", *(f"+batched_{it}" for it in columns), *period, day=2).success
+        for column in columns:
+            assert ours.rows(f"TABLE mart.batched_{column}") == ours.rows("TABLE raw.hours"), (zone, column)
+
+
+def check_views_follow_their_text(ours: Target) -> None:
+    """A view has the rows of its query after an input has got a column, and after another has taken its name."""
+    ours.rows("CREATE TABLE parcels AS SELECT 5 AS kg FROM generate_series(1, 3)")
+    kinds = ("view", "materialized_view")
+    for kind in kinds:
+        query = "with once as (select distinct * from public.parcels) select count(*) as n from once"
+        ours.model(f"starred_{kind}", f"materialized='{kind}'", query)
+    three = "CREATE OR REPLACE TABLE parcels AS SELECT 5 AS kg, i AS id FROM generate_series(1, 3) i"
+    swap = "ALTER TABLE parcels RENAME TO former; CREATE TABLE parcels AS SELECT * FROM former WHERE id < 3"
+    for change, count in (("SELECT 1", 1), (three, 3), (swap, 2), ("SELECT 1", 2)):
+        ours.rows(change)
+        outcome = ours.dbt("run", "--select", *(f"starred_{kind}" for kind in kinds), day=2)
+        for kind in kinds:
+            assert ours.rows(f"TABLE mart.starred_{kind}") == [(count,)], (change, kind, outcome)
+    assert "UNCHANGED" in [it.message for it in outcome.result], outcome
 
 
 def main() -> None:
@@ -92,6 +130,9 @@ def main() -> None:
     assert ours.dbt("docs", "generate", "--no-compile", day=2).success
     documented = json.loads((ours.folder / "target/catalog.json").read_text())["nodes"]["model.freight.totals"]
     assert documented["columns"]["id"]["comment"] == "The parcel's number"
+
+    check_batches_in_other_zones(ours)
+    check_views_follow_their_text(ours)
 
 
 main()

@@ -20,13 +20,13 @@ A declared type is never given up, so whoever wants an error for an odd value de
 | `1.1` and `1.10` | TEXT, if some n has both n.1 and n.10, and no value is like 1.05 | TEXT for any number in two spellings. Prices typed as 2.5 and 2.50 would change their type from night to night. |
 | 46085 | A number with a notice; refused under a date's name | Refusing all. Postcodes and salaries have the same range, so nothing in the file tells them apart. |
 | A first row of text | The header, with a notice; refused if it has a mail address above others | Refusing all. `Ann,Leeds` and `name,city` differ only in their meaning, and every clean file of text would need an option. |
-| A line of only delimiters | Passed over, with a notice | An error. The cost is that a single file which COPY wrote with a header needs `empty_rows => true` for its rows of only NULLs. |
+| A line of only delimiters | A row if COPY may have written the file, and else passed over, with a notice for both | An error, which refused spreadsheets. Passing over all, which lost rows of our own files. |
 | Odd values with `max_bad_lines` | The column keeps its type | TEXT. No line would then be bad, and programs that set `heavy` aside would break. |
 | Bytes that are not UTF-8 | Refused, with the byte | Falling back to windows-1252. It accepts nearly any bytes, and so silently garbles other encodings. |
 
 ## Rows of only NULLs in our own files
 COPY writes the row `(NULL, NULL)` as `,`, and a spreadsheet writes an empty row with the same bytes. The names of a folder's files show that COPY wrote them, but the user names a single file.
-These ways to mark such a file were weighed against the readers' rules. None was built, and the manual states the limit.
+These ways to mark such a file were weighed against the readers' rules. None was built.
 
 | Mark | Why it is not sound |
 |---|---|
@@ -34,9 +34,11 @@ These ways to mark such a file were weighed against the readers' rules. None was
 | CR LF at the end of that row alone | PostgreSQL refuses a file with mixed line ends. |
 | Needless quotes around one name of the header | The header is written before the rows are known, so every file would differ from PostgreSQL's, or the job would run twice. One more pair of quotes also means already that a line is a row, so the header of a file that is joined to an unmarked one would become data. |
 | An extended attribute, or metadata in S3 | A copy loses it, and the same bytes would then give other rows. |
-| Line ends of LF alone as the sign of a database | Spreadsheets on Linux write them too. |
 
 None could help `COPY TO STDOUT` or `sql --csv`, which must print what psql prints.
+
+So the reader asks the opposite question: whether the file shows that it is not ours, as by CR LF or a byte order mark. Spreadsheets on Linux show neither, and their empty rows become rows of NULLs.
+That was first thought worse than the limit. But a row too many can be seen and deleted, and a lost one cannot. Keeping only the lines between rows was not enough, since ORDER BY puts NULLs last.
 
 ## What was measured
 The CSV and TSV files of up to 8 MB in fivethirtyeight/data, plotly/datasets and vega/vega-datasets were read with `read_csv` and no option.

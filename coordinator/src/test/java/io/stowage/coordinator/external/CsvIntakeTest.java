@@ -49,7 +49,7 @@ class CsvIntakeTest extends CsvFilesTestBase {
             "# Exported: 2026-05-01\n# By: depot 4\n" + CLEAN,
             "Details,,Values,\n" + CLEAN,
             CLEAN.replace("\n2", "\n,,,\n2").replace("\n", "\r\n"),
-            CLEAN + ",,,\n,,,\n",
+            (CLEAN + ",,,\n,,,\n").replace("\n", "\r\n"),
             CLEAN + "\\.\n")) {
       assertThat(read(text)).as(text).isEqualTo(TABLE);
     }

@@ -65,7 +65,12 @@ class CsvRandomSpellingsTest extends CsvFilesTestBase {
         }
         text.append(random.nextInt(9) == 0 ? "\n" + delimiter.repeat(3) + "\n" : "\n");
       }
-      List<String> got = read(text.toString()).lines().toList();
+      List<String> lines = read(text.toString()).lines().toList();
+      List<String> got = lines.stream().filter(line -> !line.startsWith("NULL|")).toList();
+      assertThat(lines)
+          .as("seed %d:%n%s", seed, text)
+          .hasSameSizeAs(text.toString().lines().toList());
+      assertThat(read(text.toString().replace("\n", "\r\n")).lines()).isEqualTo(got);
       assertThat(got).as("seed %d:%n%s", seed, text).hasSize(rows + 1);
       for (int c = 0; c < columns.size(); c++) {
         typed += isTypedRightly(c, columns.get(c), got, "seed " + seed + ":\n" + text) ? 1 : 0;

@@ -83,9 +83,23 @@ class CsvRowsOfRightShapeTest extends CsvFilesTestBase {
   }
 
   @Test
-  void aLineOfOnlyDelimitersIsPassedOverWithANotice() throws IOException {
-    assertThat(read(CITIES + ",,\n")).endsWith("Hull|4|40");
-    assertThat(notices()).contains("empty_rows => true");
+  void aSpreadsheetsLineOfOnlyDelimitersIsPassedOverWithANotice() throws IOException {
+    String text = CITIES + ",,\n";
+    for (String saved :
+        new String[] {text.replace("\n", "\r\n"), "\uFEFF" + text, "Cities,,\n,,\n" + text}) {
+      assertThat(read(saved)).endsWith("Hull|4|40");
+      assertThat(notices()).contains("empty_rows => true");
+    }
+  }
+
+  @Test
+  void aLineOfOnlyDelimitersIsARowInAFileThatCopyMayHaveWritten() throws IOException {
+    assertThat(read("id,note\n,\n1,a\n,\n2,b\n,\n"))
+        .isEqualTo("id BIGINT|note TEXT\nNULL|NULL\n1|a\nNULL|NULL\n2|b\nNULL|NULL");
+    assertThat(notices()).contains("empty_rows => false");
+    assertThat(read("7,2.5\n,\n3,4.5\n")).endsWith("7|2.5\nNULL|NULL\n3|4.5");
+    assertThat(read("city,kg\nHull,1\nYork,2\nTotal,3\n" + ",\n".repeat(10_000)))
+        .contains("line 4", "skip_footer => 1");
   }
 
   @Test

@@ -30,10 +30,13 @@ record CsvHeadRows(CsvSyntax syntax, List<Row> rows, Optional<StowageException> 
    * @param latin its bytes, each as a character
    * @param line the number of the line that starts at {@code offset}
    * @param isAll whether the file ends with it
+   * @param isPlainUtf8 whether the file is in UTF-8, without a byte order mark
    */
-  record Head(String url, String latin, long offset, long line, boolean isAll) {
+  record Head(
+      String url, String latin, long offset, long line, boolean isAll, boolean isPlainUtf8) {
     Head after(int length, int lines) {
-      return new Head(url, latin.substring(length), offset + length, line + lines, isAll);
+      return new Head(
+          url, latin.substring(length), offset + length, line + lines, isAll, isPlainUtf8);
     }
   }
 

@@ -303,7 +303,7 @@ final class CsvLayoutDetector {
         /* quotedNames= */ 0,
         /* doubtsRepeats= */ false,
         /* isAboveValues= */ false,
-        keepsEmptyRows(),
+        keepsEmptyRows(head.offset() == 0),
         doubtsTotals(),
         isOwnFile,
         notes);
@@ -364,7 +364,7 @@ final class CsvLayoutDetector {
         header.quotedCells(),
         !evidence.isHeader() && mayBeCodes,
         evidence.isHeader(),
-        keepsEmptyRows(),
+        keepsEmptyRows(header.start() == 0 && header.filled() == cells),
         doubtsTotals(),
         isOwnFile,
         notes);
@@ -414,9 +414,26 @@ final class CsvLayoutDetector {
     return !options.deniesHeader() && !isOwnFile && !options.skipFooter().equals(Optional.of(0));
   }
 
-  /** A spreadsheet writes an empty row just as COPY and other programs write a row of NULLs. */
-  private boolean keepsEmptyRows() {
-    return options.emptyRows().orElse(options.deniesHeader() || isOwnFile);
+  /**
+   * A spreadsheet writes an empty row just as COPY writes a row of NULLs. So such lines are rows in
+   * every file that COPY may have written.
+   *
+   * @param isBareTable whether nothing stands above the table, and its header names each column
+   */
+  private boolean keepsEmptyRows(boolean isBareTable) {
+    boolean mayBeOwnFile =
+        isBareTable
+            && head.isPlainUtf8()
+            && !syntax.trim()
+            && options.skipAfterHeader().orElse(0) == 0
+            && !rows.isEmpty()
+            && endsWithLineFeedAlone(rows.getFirst());
+    return options.emptyRows().orElse(options.deniesHeader() || isOwnFile || mayBeOwnFile);
+  }
+
+  private boolean endsWithLineFeedAlone(Row row) {
+    int end = (int) (row.end() - head.offset());
+    return head.latin().startsWith("\n", end - 1) && !head.latin().startsWith("\r", end - 2);
   }
 
   private StowageException error(Row row, String problem) {

@@ -117,6 +117,8 @@ final class CsvObjectText {
       String head = latin(text.readNBytes(HEAD_BYTES));
       // Nearly any bytes parse as CSV.
       ImportFileFormat.requireCsv(url(), head);
+      boolean isPlainUtf8 =
+          options.encoding().equals(StandardCharsets.UTF_8) && !magic.startsWith(BYTE_ORDER_MARK);
       for (int asked = HEAD_BYTES; ; asked *= 2) {
         boolean isAll = head.length() < asked;
         boolean mayGrow = !isAll && asked <= RowSizeAndCancellationGuard.current().lineBytes();
@@ -124,7 +126,9 @@ final class CsvObjectText {
             mayGrow && head.lines().limit(HEAD_LINES).count() < HEAD_LINES
                 ? Optional.empty()
                 : CsvLayoutDetector.detect(
-                    new Head(url(), head, offset, skipped + 1L, isAll), options, mayGrow);
+                    new Head(url(), head, offset, skipped + 1L, isAll, isPlainUtf8),
+                    options,
+                    mayGrow);
         if (layout.isPresent()) {
           return layout.get();
         }

@@ -28,6 +28,7 @@ final class CsvRowReader implements AutoCloseable {
   private final CsvReadOptions options;
   private final int columns;
 
+  private final boolean mayBeSpreadsheet;
   private final boolean endsFile;
   private final long linesBefore;
   private final byte[] firstName;
@@ -52,6 +53,9 @@ final class CsvRowReader implements AutoCloseable {
   /** Whether the current row has been read to its end. */
   private boolean isSplit;
 
+  /** That of the last row with a value so far, if it is labelled as a total; else 0. */
+  private long lineOfTotal;
+
   private boolean ended;
   private boolean hasSeenBreakInRow;
 
@@ -69,6 +73,8 @@ final class CsvRowReader implements AutoCloseable {
     this.layout = layout;
     this.options = options;
     this.columns = layout.names().size();
+    this.mayBeSpreadsheet =
+        options.emptyRows().isEmpty() && !options.deniesHeader() && !layout.isWrittenByCopy();
     this.endsFile = endsFile;
     this.linesBefore = layout.rowsLine() - 1;
     String name = layout.header().stream().findFirst().orElse("");
@@ -112,18 +118,25 @@ final class CsvRowReader implements AutoCloseable {
     if (cells.rows() > 0) {
       previous = cells;
     }
-    if (ended && endsFile && layout.doubtsTotals()) {
-      requireNoTotalAtEnd();
+    if (endsFile && layout.doubtsTotals()) {
+      requireNoTotalAtEnd(cells);
     }
     return cells.rows() > 0 || !ended ? cells : null;
   }
 
-  private void requireNoTotalAtEnd() {
-    int last = previous.rows() - 1;
-    if (last >= 0 && CsvTotalsLabel.isIn(previous, last, columns)) {
+  /** Rows of only NULLs may follow a total. */
+  private void requireNoTotalAtEnd(UnparsedCells cells) {
+    int last = cells.rows() - 1;
+    while (last >= 0 && cells.start(last * columns) == cells.end((last + 1) * columns - 1)) {
+      last--;
+    }
+    if (last >= 0) {
+      lineOfTotal = CsvTotalsLabel.isIn(cells, last, columns) ? cells.line(last) : 0;
+    }
+    if (ended && lineOfTotal > 0) {
       throw CsvErrors.format(
           url,
-          previous.line(last),
+          lineOfTotal,
           "it is labelled as a row of totals; leave it out with skip_footer => %d, or keep it with skip_footer => 0"
               .formatted(options.skipFooter().orElse(0) + 1));
     }
@@ -202,6 +215,9 @@ final class CsvRowReader implements AutoCloseable {
             "lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
       }
       return false;
+    }
+    if (width > 1 && cells.openRowIsEmpty() && !tokenizer.rowHasQuotes() && mayBeSpreadsheet) {
+      notes.add("lines of only delimiters are rows of NULLs; empty_rows => false passes over them");
     }
     if (hasHeadersTexts(cells) && repeatsHeader()) {
       notes.add("lines that repeat the header are passed over");

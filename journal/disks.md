@@ -35,7 +35,7 @@ every piece cost a seek. A slow read now has its window fetched again. On a simu
 
 ## Several disks
 - New files and temporary files go to the disks in turn, weighted by free space. If creating one fails, the next disk is tried.
-- Every five seconds each folder is looked at, and must still be the same folder. After any error, that check also writes and syncs a byte. A disk that fails it, or does not answer for a minute, is given up until the worker restarts. A full one is not.
+- Every five seconds each folder is looked at, and must still be the same folder. After any error, or if a sync has been under way since the last check, it also writes and syncs a byte. A disk that fails it, or neither answers nor ends a sync for a minute, is given up until the worker restarts. A full one is not.
 - The worker then registers again and reports its smaller inventory. That is how a worker with an old disk already rejoined, so the catalog and repair needed no change. Its running tasks are repeated.
 - The last disk is never given up, so a worker with one behaves as before.
 - Every folder has the lock and the catalog's identity, so any may be missing at a start. A file that is found on two disks keeps its newer replica.

@@ -44,10 +44,14 @@ On [200 machines](where-the-time-goes.md) the commit with that call was 13% of a
 | No call; trust the heartbeats | It saves a call to each holder, but a killed process would count for over a second |
 | Call while the last tasks still run | The slowest worker is then called last, as before |
 | Knock at the port, which the kernel answers however busy the process is | A restarted process with an empty disk accepts too, and a busy worker pays for each connection |
-| **Call, and after 25 ms let a heartbeat that is not overdue stand in for the answer** | Chosen |
+| **Call, and after 25 ms let a heartbeat that is not overdue stand in for the answer** | Built in bde1fcf73, and taken out again |
+| **Call, and replace a holder that does not answer** | Chosen |
 
-Only the last was built. A process that has ended still fails its call within a round trip, and is left out. A machine that vanishes without a trace may count for up to 1.25 s, where it used to for as long as the slowest answer took.
-That is the same loss as one just after the commit, which no check can exclude, and both copies have still been synced. A holder whose heartbeat is overdue is waited for or replaced, as before.
+With the stand-in, a machine that had vanished without a trace counted for up to 1.25 s. We argued that this is the same loss as one just after the commit. But a client could see the difference:
+[a COMMIT that was sent after the loss succeeded](bugs/store-commit-counts-vanished-holder.md). Now only an answer counts, so a commit again waits for the second-quickest holder of each file.
+
+A process that has ended fails its call within a round trip. A job gives up a holder that is silent, or that has kept it waiting for 0.3 s and for as long as copying its files would take, and copies those again.
+A transaction looks every 0.3 s whether its files have gained other holders.
 
 ## Ratis's linearizable reads are not
 We first set `read.option=LINEARIZABLE`, as planned. A test then stopped both followers and expected a read to fail. It was

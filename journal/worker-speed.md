@@ -16,6 +16,7 @@ Only the chosen signals were built. The others were rejected by reasoning.
 | **The processor time of a fixed piece of native work** | Compares processors, whatever the jobs and however cold the JVM |
 | **How late a sleeping thread wakes** | Shows stalls even without work. The sleeps are random, since a fixed period can fall in step with the stalls. |
 | **The heartbeats' round trip** | Shows a bad network. It counts only after five seconds in which the link carried no rows. |
+| **The time for which a disk is busy with each call** | Came later; see [slow-disks.md](slow-disks.md) |
 
 A slow worker gets no tasks, so it computes for a tenth of each second in their place. Forgetting the verdict after a while would have made it swing, and trials on all idle workers would cost 600 of them 60 cores.
 
@@ -58,7 +59,7 @@ goes first, a spare steps in if no member is quick, and both hold for the copy i
 tried after 1.5 s and more. `ReplicationTest` checks it with targets that never answer. Its gain in time was not measured by itself.
 
 A verdict takes two to five seconds, and a worker with a backlog holds its third copies back, so just then the two members did not race. The writer now judges too: a peer is stalled when a chunk has waited for four times
-the usual delay (`UnansweredChunks`). The third copy then moves to the foreground. That costs no bytes, so it needs no budget. A spare, which does cost bytes, still needs the verdict.
+the usual delay (`UnansweredChunks`). The third copy then moves to the foreground. That costs no bytes, so it needs no budget. A spare, which does cost bytes, needs the verdict or [a longer delay](slow-disks.md).
 
-The ping before a commit stays, [but does not wait for a busy holder](publish.md#the-call-to-the-holders). One that has neither answered nor sent its heartbeat is given up once copying its files at 10 MB/s would have taken no longer than the wait, and after 0.3 s at the least.
+[The ping before a commit](publish.md#the-call-to-the-holders) stays. A holder that has not answered is given up once copying its files at 10 MB/s would have taken no longer than the wait, and after 0.3 s at the least.
 That happens once for a commit, and never on a busy link, so it cannot use up the job's retries. Repair copies from quick holders, starts no background copy to a silent worker, and takes another route for an urgent one.

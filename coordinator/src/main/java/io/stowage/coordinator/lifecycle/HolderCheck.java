@@ -22,14 +22,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Calls the holders of files that are about to be published. A holder may have died since it
  * confirmed its replica, which the catalog learns only seconds later.
  *
- * <p>A process that has ended fails its call within a round trip. After that, a heartbeat on time
- * stands in for the answer, so a commit does not wait for a holder that is merely busy. See
- * journal/publish.md.
+ * <p>Only an answer to the call counts. A holder that is slow to give it may be replaced by
+ * another, but is never assumed to be there. See journal/publish.md.
  */
 record HolderCheck(
     AttemptExecution execution, ClusterTopology topology, StatementCancellation cancellation) {
@@ -40,11 +40,29 @@ record HolderCheck(
   /** 10 MB/s. */
   private static final long COPIED_BYTES_PER_MILLI = 10_000;
 
-  /** Whether two machines answer for each of these lists of holders. */
-  boolean areSafe(List<List<WorkerId>> holderLists) {
-    Set<WorkerId> silent = silentAmong(holderLists, (_, _) -> Set.of());
-    return holderLists.stream()
-        .allMatch(holders -> areEnough(Sets.difference(Set.copyOf(holders), silent)));
+  /**
+   * Whether two machines answer for each list of holders. While one keeps it waiting, it looks
+   * whether the files have gained others.
+   */
+  boolean areSafe(List<List<WorkerId>> holderLists, Supplier<List<List<WorkerId>>> current) {
+    List<List<WorkerId>> next = holderLists;
+    while (true) {
+      List<List<WorkerId>> asked = next;
+      Set<WorkerId> silent =
+          silentAmong(
+              asked,
+              (unanswered, waited) ->
+                  waited.toMillis() % LEAST_PATIENCE.toMillis() == 0 && !current.get().equals(asked)
+                      ? unanswered
+                      : Set.of());
+      if (asked.stream().allMatch(it -> areEnough(Sets.difference(Set.copyOf(it), silent)))) {
+        return true;
+      }
+      next = current.get();
+      if (next.equals(asked)) {
+        return false;
+      }
+    }
   }
 
   /**
@@ -115,12 +133,6 @@ record HolderCheck(
     for (Duration waited = WATCH;
         waited.compareTo(PATIENCE) <= 0 && !cancellation.await(all, false, WATCH);
         waited = waited.plus(WATCH)) {
-      Maps.filterKeys(pings, execution.clusterLoad()::isPunctual)
-          .values()
-          .forEach(ping -> ping.complete(true));
-      if (all.isDone()) {
-        break;
-      }
       Set<WorkerId> unanswered = Set.copyOf(Maps.filterValues(pings, it -> !it.isDone()).keySet());
       Maps.filterKeys(pings, hopelessAmong.apply(unanswered, waited)::contains)
           .values()

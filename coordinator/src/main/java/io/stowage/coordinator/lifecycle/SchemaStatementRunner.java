@@ -132,16 +132,15 @@ record SchemaStatementRunner(
   }
 
   private void requireLiveHolders() {
-
-    List<List<WorkerId>> holders =
-        context.catalog().call(new CatalogQuery.ListWrittenHolders(request.jobSettings().scope()));
+    var query = new CatalogQuery.ListWrittenHolders(request.jobSettings().scope());
+    List<List<WorkerId>> holders = context.catalog().call(query);
     if (holders.isEmpty()) {
       return;
     }
     try (AttemptExecution execution =
         context.engine(JobSettings.NATIVE).open(AttemptContext.unlistedAttempt())) {
       if (!new HolderCheck(execution, context.clusterView().topology(), cancellation)
-          .areSafe(holders)) {
+          .areSafe(holders, () -> context.catalog().call(query))) {
         throw TransactionCommitter.tooFewReplicas();
       }
     }

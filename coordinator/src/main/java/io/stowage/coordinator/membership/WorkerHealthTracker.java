@@ -50,8 +50,6 @@ final class WorkerHealthTracker {
   private static final Duration LONGEST_SILENCE =
       FailureDetector.TIMEOUT_WHEN_PAUSED.plusSeconds(3);
 
-  private static final long PUNCTUAL_NANOS = CoordinatorApi.HEARTBEAT.plus(TICK).toNanos();
-
   /** A queue that holds heartbeats up takes longer than this. */
   private static final Duration PROMPT_KNOCK = Duration.ofMillis(100);
 
@@ -67,9 +65,6 @@ final class WorkerHealthTracker {
   /** Those whose ports have answered promptly since then, so that their links are free. */
   private final Set<WorkerId> withFreeLink = ConcurrentHashMap.newKeySet();
 
-  /** By the clock and not in ticks, since a pause of this coordinator makes a heartbeat old too. */
-  private final Map<WorkerId, Long> heardAtNanos = new ConcurrentHashMap<>();
-
   private volatile Set<WorkerId> avoided = Set.of();
   private final JobComplaints complaints = new JobComplaints();
   private volatile List<WorkerId> silentAtLastTick = List.of();
@@ -84,9 +79,6 @@ final class WorkerHealthTracker {
     complaints.heartbeat(worker);
     ports.remove(worker);
     withFreeLink.remove(worker);
-    if (incarnation == incarnationOf(worker)) {
-      heardAtNanos.put(worker, System.nanoTime());
-    }
   }
 
   private void heard(WorkerId worker, long incarnation, CordonState cordon) {
@@ -166,11 +158,6 @@ final class WorkerHealthTracker {
     return Stream.concat(speeds.slowWorkers().stream(), avoided.stream().sorted())
         .distinct()
         .toList();
-  }
-
-  boolean isPunctual(WorkerId worker) {
-    Long heardAt = heardAtNanos.get(worker);
-    return heardAt != null && System.nanoTime() - heardAt <= PUNCTUAL_NANOS;
   }
 
   private long incarnationOf(WorkerId worker) {

@@ -83,11 +83,6 @@ public final class WorkerLoadMonitor implements ClusterLoad {
     return health(worker).silent();
   }
 
-  @Override
-  public boolean isPunctual(WorkerId worker) {
-    return health.isPunctual(worker);
-  }
-
   public List<WorkerId> silentWorkers() {
     return health.silentWorkers();
   }

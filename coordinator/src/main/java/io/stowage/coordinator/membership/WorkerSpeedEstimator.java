@@ -23,9 +23,9 @@ import java.util.function.ToDoubleFunction;
  * time.
  *
  * <p>Say that a worker's tasks get 0.2 s of processor time in each second, where the median is 0.8,
- * and that its processor is an ordinary one. Its speed is then 0.25. It is less if its calls are
- * later still. What other workers took from the same processors counts as given, since it is a
- * queue of our own making.
+ * and that its processor is an ordinary one. Its speed is then 0.25. It is less if its calls or its
+ * disks are later still. What other workers took from the same processors counts as given, since it
+ * is a queue of our own making.
  *
  * <p>One thread at a time may change it. Reading never blocks.
  */
@@ -60,6 +60,9 @@ final class WorkerSpeedEstimator {
   private static final double CALL_SECONDS = 0.008;
 
   private static final double TASK_SECONDS = 0.05;
+
+  /** About the time of a small write, which needs a few calls to the disk. */
+  private static final double WRITE_SECONDS = 0.1;
 
   /**
    * A round trip rests on so many heartbeats, in each of which a quiet link has sent less than
@@ -123,7 +126,7 @@ final class WorkerSpeedEstimator {
     }
   }
 
-  private record Typical(double reference, double wake, double roundTrip) {}
+  private record Typical(double reference, double wake, double roundTrip, double disk) {}
 
   private record Estimate(WorkerId worker, Evidence evidence, double speed, Cause cause) {}
 
@@ -214,10 +217,13 @@ final class WorkerSpeedEstimator {
             ? 1
             : (TASK_SECONDS + typical.roundTrip()) / (TASK_SECONDS + pace.roundTripSeconds());
     double computing = share * processor;
-    double answering = Math.min(waking, calling) * Math.max(1, computing);
+    double storing = (WRITE_SECONDS + typical.disk()) / (WRITE_SECONDS + pace.diskSeconds());
+    double answering = Math.min(Math.min(waking, calling), storing) * Math.max(1, computing);
     Cause cause;
     if (computing <= answering) {
       cause = share <= processor ? Cause.CONTENTION : Cause.PROCESSOR;
+    } else if (storing < Math.min(waking, calling)) {
+      cause = Cause.DISK;
     } else {
       cause = waking <= calling ? Cause.STALLS : Cause.NETWORK;
     }
@@ -265,7 +271,8 @@ final class WorkerSpeedEstimator {
             it -> it.latest.referenceSeconds(),
             it -> Math.signum(it.latest.referenceSeconds())),
         median(quick, it -> it.latest.wakeSeconds(), _ -> 1),
-        median(quick, it -> it.latest.roundTripSeconds(), _ -> 1));
+        median(quick, it -> it.latest.roundTripSeconds(), _ -> 1),
+        median(quick, it -> it.latest.diskSeconds(), _ -> 1));
   }
 
   /** The weighted median, or the greater of two. It is zero if nothing has any weight. */

@@ -21,8 +21,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -206,6 +209,7 @@ public final class TaskPlacement {
           withFarSpare(
               taken,
               topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList());
+      spares = withSpareForLoneRack(taken, spares);
       if (copies.isEmpty() && spares.isEmpty()) {
         throw new WorkersUnavailableException(
             SqlState.INSUFFICIENT_RESOURCES,
@@ -215,15 +219,42 @@ public final class TaskPlacement {
         spares = Stream.concat(copies.stream().skip(1), spares.stream()).toList();
         copies = copies.subList(0, 1);
       }
-      List<WorkerId> writersRack =
-          Stream.concat(copies.stream(), spares.stream()).filter(this::sharesRack).toList();
       return new WriteDestination(
-          interval,
-          partition,
-          partitions,
-          copies,
-          spares,
-          new WriteDestination.CopyPolicy(thirdMayWait, writersRack));
+          interval, partition, partitions, copies, spares, policyFor(copies, spares));
+    }
+
+    private WriteDestination.CopyPolicy policyFor(List<WorkerId> copies, List<WorkerId> spares) {
+      List<WorkerId> targets = Stream.concat(copies.stream(), spares.stream()).toList();
+      return new WriteDestination.CopyPolicy(
+          thirdMayWait,
+          targets.stream().filter(this::sharesRack).toList(),
+          groupsOf(targets, worker -> sharesRack(worker) ? "" : rackOf(worker)),
+          groupsOf(targets, worker -> machineOf(worker).orElse("")));
+    }
+
+    /** The workers that share a name, which is not empty, with another. */
+    private static List<List<WorkerId>> groupsOf(
+        List<WorkerId> workers, Function<WorkerId, String> name) {
+      Map<String, List<WorkerId>> groups =
+          workers.stream().collect(Collectors.groupingBy(name, TreeMap::new, Collectors.toList()));
+      groups.remove("");
+      return groups.values().stream().filter(group -> group.size() > 1).toList();
+    }
+
+    /**
+     * Adds a spare if all workers but one are in the same rack. The write would otherwise have to
+     * wait for that one, however slow it is.
+     */
+    private List<WorkerId> withSpareForLoneRack(List<WorkerId> taken, List<WorkerId> spares) {
+      List<WorkerId> all = Stream.concat(taken.stream(), spares.stream()).toList();
+      Stream<WorkerId> more =
+          groupsOf(all, this::rackOf).stream()
+              .filter(rack -> rack.size() == all.size() - 1)
+              .map(rack -> rackOf(rack.getFirst()))
+              .flatMap(
+                  rack ->
+                      topology.spares(all, 1, usable.and(it -> !rackOf(it).equals(rack))).stream());
+      return Stream.concat(spares.stream(), more).toList();
     }
 
     /**

@@ -384,7 +384,6 @@ public final class InMemoryTestCluster implements AutoCloseable {
             (_, method, arguments) ->
                 switch (method.getName()) {
                   case "isSilent" -> silent.contains(arguments[0]);
-                  case "isPunctual" -> busy.contains(arguments[0]);
                   default -> method.invoke(real, arguments);
                 });
       }

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.WorkerId;
 import java.nio.file.Path;
@@ -23,29 +24,51 @@ class OutputCommitterTest {
 
   @Test
   @Timeout(45)
-  void holdersThatAreOnlyBusyAreNeitherWaitedForNorReplaced() {
+  void holdersThatDoNotAnswerAreReplacedAndNeverAssumed() {
     try (var cluster = new InMemoryTestCluster(folder, 6)) {
-      cluster.busy.addAll(cluster.engine().workers());
+      List<WorkerId> vanished = homeOfT(cluster).subList(1, 3);
+      cluster.busy.addAll(vanished);
 
       cluster.connect().run(CREATE);
 
-      assertThat(cluster.manifest("t").files().getFirst().holders()).isSubsetOf(homeOfT(cluster));
+      assertThat(cluster.manifest("t").files().getFirst().holders())
+          .filteredOn(holder -> !vanished.contains(holder))
+          .hasSizeGreaterThanOrEqualTo(2);
+    }
+  }
+
+  /** Which member is the second holder at first is a race, so each is tried. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  @Timeout(45)
+  void aTransactionTurnsToTheThirdHolderIfTheSecondDoesNotAnswer(int member) {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      SessionTestClient client = cluster.connect();
+      client.run("BEGIN");
+      client.run(CREATE);
+      List<WorkerId> home = homeOfT(cluster);
+      AtomicBoolean asked = new AtomicBoolean();
+      cluster.first().interceptor =
+          (request, call) ->
+              request instanceof CatalogQuery.ListWrittenHolders && !asked.getAndSet(true)
+                  ? List.of(List.of(home.getFirst(), home.get(member)))
+                  : call.get();
+      cluster.busy.add(home.get(member));
+
+      assertThat(client.run("COMMIT")).isEqualTo("COMMIT");
     }
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void aHolderThatHasDiedUnnoticedIsNotOneOfTheTwoMachines(boolean heartbeatsAreOnTime) {
+  void aHolderThatHasDiedUnnoticedIsNotOneOfTheTwoMachines(boolean vanishes) {
     try (var cluster = new InMemoryTestCluster(folder, 6)) {
-      if (heartbeatsAreOnTime) {
-        cluster.busy.addAll(cluster.engine().workers());
-      }
       List<WorkerId> dying = homeOfT(cluster).subList(1, 3);
       AtomicBoolean deferred = new AtomicBoolean();
       cluster.first().interceptor =
           (request, call) -> {
             if (request instanceof JobCatalogCommand.Commit && !deferred.getAndSet(true)) {
-              dying.forEach(cluster.engine()::kill);
+              dying.forEach(vanishes ? cluster.busy::add : cluster.engine()::kill);
               return new CommitReply.Deferred(0);
             }
             return call.get();

@@ -149,6 +149,16 @@ class WorkerSpeedEstimatorTest {
   }
 
   @Test
+  void aSlowDiskMakesItsWorkerSlowUnlessAllAreAlike() {
+    pass(1, i -> busy(0.8).withDiskSeconds(i == 3 ? 0.5 : noisy(0.02)));
+    assertThat(estimator.slowWorkers()).containsExactly(id(3));
+    assertThat(estimator.speedOf(id(3)).slowness()).contains(Cause.DISK);
+
+    pass(1, _ -> busy(0.8).withDiskSeconds(noisy(0.5)));
+    assertThat(estimator.slowWorkers()).isEmpty();
+  }
+
+  @Test
   void fewerThanHalfAreEverSlow() {
     pass(10, i -> new WorkerPace(1, i % 3 == 0 ? 0.1 : 1, 1e-4, i % 3 == 1 ? 0.1 : 0, 0));
 

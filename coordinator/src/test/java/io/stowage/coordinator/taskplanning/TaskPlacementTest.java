@@ -52,6 +52,28 @@ final class TaskPlacementTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void noWorkerIsAloneInGivingAWriteItsSecondRack() {
+    String[] names =
+        IntStream.range(0, 30)
+            .mapToObj(i -> (i < 27 ? "a" : "b") + (10 + i))
+            .toArray(String[]::new);
+    TaskPlacement taskPlacement = homesOf(names);
+
+    for (String writer : names) {
+      WriteDestination to =
+          taskPlacement
+              .destinations(WRITE, List.of(), 0, new WorkerId(writer), _ -> true, true)
+              .getFirst();
+
+      List<WorkerId> targets = Stream.concat(to.copies().stream(), to.spares().stream()).toList();
+      List<WorkerId> inOtherRack =
+          targets.stream().filter(it -> it.name().charAt(0) != writer.charAt(0)).toList();
+      assertThat(inOtherRack).hasSizeBetween(2, targets.size() - 1);
+      assertThat(to.policy().otherRacks()).containsExactly(inOtherRack);
+    }
+  }
+
   /** A worker's rack is the first letter of its name. */
   private static TaskPlacement homesOf(String... names) {
     var fleet = new PlanningFleet(1, List.of(names));

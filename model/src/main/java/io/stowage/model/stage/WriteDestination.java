@@ -89,10 +89,23 @@ public record WriteDestination(
    * @param thirdMayWait whether the rows could be recomputed, so that replicas beyond the second
    *     may wait for spare network capacity
    * @param writersRack the replica targets and spares that share a named rack with the writer
+   * @param otherRacks those that share another named rack with each other, in groups
+   * @param sharedMachines those that share a machine with each other, in groups
    */
-  public record CopyPolicy(boolean thirdMayWait, List<WorkerId> writersRack) {
+  public record CopyPolicy(
+      boolean thirdMayWait,
+      List<WorkerId> writersRack,
+      List<List<WorkerId>> otherRacks,
+      List<List<WorkerId>> sharedMachines) {
     public CopyPolicy {
       writersRack = List.copyOf(writersRack);
+      otherRacks = List.copyOf(otherRacks);
+      sharedMachines = List.copyOf(sharedMachines);
+    }
+
+    /** For targets that share no machine, and no rack but the writer's. */
+    public CopyPolicy(boolean thirdMayWait, List<WorkerId> writersRack) {
+      this(thirdMayWait, writersRack, List.of(), List.of());
     }
   }
 }

@@ -8,9 +8,11 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -36,7 +38,10 @@ final class WrittenFileTracker {
 
   private static boolean mayGainHolders(Task task, TaskReport report) {
     int copies = task.destinations().stream().mapToInt(d -> d.copies().size()).max().orElse(0);
-    return report.files().stream().anyMatch(file -> file.holders().size() <= copies);
+    Set<WorkerId> meant = new HashSet<>(Set.of(task.worker()));
+    task.destinations().forEach(destination -> meant.addAll(destination.copies()));
+    return report.files().stream()
+        .anyMatch(file -> file.holders().stream().filter(meant::contains).count() <= copies);
   }
 
   synchronized void addHolders(List<DataFile> news) {

@@ -114,11 +114,6 @@ public interface ClusterLoad {
     return false;
   }
 
-  /** Whether the worker's next heartbeat is not yet overdue, so that it ran about a second ago. */
-  default boolean isPunctual(WorkerId worker) {
-    return false;
-  }
-
   /** Whether the worker is to get no new tasks, or has stopped after it had said so. */
   default boolean isCordoned(WorkerId worker) {
     return false;

@@ -10,6 +10,8 @@ package io.stowage.protocol.link;
  * @param referenceSeconds the processor time of a fixed piece of work, or zero if it is not known
  * @param wakeSeconds how long a thread has lately waited to run once it was due, as a call would
  * @param roundTripSeconds how long its heartbeats have lately waited for their first answer
+ * @param diskSeconds how long its slowest disk has lately taken for a sync, a write or a read, not
+ *     counting the queue
  */
 public record WorkerPace(
     double wantedSeconds,
@@ -17,7 +19,8 @@ public record WorkerPace(
     double referenceSeconds,
     double wakeSeconds,
     double roundTripSeconds,
-    Processors processors) {
+    Processors processors,
+    double diskSeconds) {
   public static final WorkerPace UNKNOWN = new WorkerPace(0, 0, 0, 0, 0);
 
   /**
@@ -44,5 +47,34 @@ public record WorkerPace(
         wakeSeconds,
         roundTripSeconds,
         Processors.UNKNOWN);
+  }
+
+  /** The pace of a worker whose disks have not been measured. */
+  public WorkerPace(
+      double wantedSeconds,
+      double obtainedSeconds,
+      double referenceSeconds,
+      double wakeSeconds,
+      double roundTripSeconds,
+      Processors processors) {
+    this(
+        wantedSeconds,
+        obtainedSeconds,
+        referenceSeconds,
+        wakeSeconds,
+        roundTripSeconds,
+        processors,
+        0);
+  }
+
+  public WorkerPace withDiskSeconds(double seconds) {
+    return new WorkerPace(
+        wantedSeconds,
+        obtainedSeconds,
+        referenceSeconds,
+        wakeSeconds,
+        roundTripSeconds,
+        processors,
+        seconds);
   }
 }

@@ -16,7 +16,8 @@ public record WorkerSpeed(double relative, Optional<Cause> slowness) {
     CONTENTION("its tasks wait for the processor"),
     PROCESSOR("its processor is slow"),
     STALLS("its process often stalls"),
-    NETWORK("its calls are slow");
+    NETWORK("its calls are slow"),
+    DISK("a disk is slow");
 
     private final String description;
 

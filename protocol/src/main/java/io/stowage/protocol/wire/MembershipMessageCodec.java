@@ -114,6 +114,7 @@ public final class MembershipMessageCodec {
         .setRoundTripSeconds((float) pace.roundTripSeconds())
         .setProcessors(pace.processors().id())
         .setUsedShare((float) pace.processors().usedShare())
+        .setDiskSeconds((float) pace.diskSeconds())
         .build();
   }
 
@@ -124,7 +125,8 @@ public final class MembershipMessageCodec {
         message.getReferenceSeconds(),
         message.getWakeSeconds(),
         message.getRoundTripSeconds(),
-        new WorkerPace.Processors(message.getProcessors(), message.getUsedShare()));
+        new WorkerPace.Processors(message.getProcessors(), message.getUsedShare()),
+        message.getDiskSeconds());
   }
 
   public static MembershipProto.FilesAsOf encode(

@@ -331,7 +331,14 @@ public final class StageMessageCodec {
         .addAllSpares(workers.of(to.spares()))
         .setThirdMayWait(to.policy().thirdMayWait())
         .addAllWritersRack(workers.of(to.policy().writersRack()))
+        .addAllOtherRacks(each(to.policy().otherRacks(), it -> encodeGroup(it, workers)))
+        .addAllSharedMachines(each(to.policy().sharedMachines(), it -> encodeGroup(it, workers)))
         .build();
+  }
+
+  private static StageProto.WriteDestination.Group encodeGroup(
+      List<WorkerId> group, MessageInternTable<WorkerId> workers) {
+    return StageProto.WriteDestination.Group.newBuilder().addAllWorkers(workers.of(group)).build();
   }
 
   private static WriteDestination decode(
@@ -343,7 +350,10 @@ public final class StageMessageCodec {
         each(message.getCopiesList(), workers::get),
         each(message.getSparesList(), workers::get),
         new WriteDestination.CopyPolicy(
-            message.getThirdMayWait(), each(message.getWritersRackList(), workers::get)));
+            message.getThirdMayWait(),
+            each(message.getWritersRackList(), workers::get),
+            each(message.getOtherRacksList(), it -> each(it.getWorkersList(), workers::get)),
+            each(message.getSharedMachinesList(), it -> each(it.getWorkersList(), workers::get))));
   }
 
   private static <K, A, B> Map<K, B> eachValue(Map<K, A> map, Function<A, B> mapping) {

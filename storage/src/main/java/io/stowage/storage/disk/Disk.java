@@ -3,11 +3,15 @@ package io.stowage.storage.disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
+import java.util.OptionalLong;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +21,12 @@ public final class Disk {
   private static final long UNMEASURED = 1L << 52;
 
   private final Path folder;
-  private final DiskScheduler scheduler = new DiskScheduler();
+  private final DiskPace pace = new DiskPace(System::nanoTime);
+  private final DiskScheduler scheduler = new DiskScheduler(pace);
+  private final AtomicBoolean trialUnderWay = new AtomicBoolean();
+  private final AtomicLong syncsAtSample = new AtomicLong();
+  private final AtomicLong syncsAtCheck = new AtomicLong();
+  private volatile @Nullable FileStore fileStore;
   private final AtomicBoolean suspected = new AtomicBoolean();
   private volatile boolean probeFails;
   private volatile long freeBytes;
@@ -35,6 +44,43 @@ public final class Disk {
 
   public Path folder() {
     return folder;
+  }
+
+  public DiskPace pace() {
+    return pace;
+  }
+
+  /**
+   * Samples its pace, and never waits. A disk that has synced nothing since the last sample syncs a
+   * byte, so that an idle one shows when it turns slow and when it has recovered.
+   */
+  void samplePace(Executor threads) {
+    pace.sample();
+    long syncs = pace.syncs().endedCalls();
+    // One of them may have been the last trial.
+    if (syncs - syncsAtSample.getAndSet(syncs) <= 1 && trialUnderWay.compareAndSet(false, true)) {
+      threads.execute(this::runTrial);
+    }
+  }
+
+  private void runTrial() {
+    try {
+      syncAByte();
+    } catch (IOException _) {
+      suspect();
+    } finally {
+      trialUnderWay.set(false);
+    }
+  }
+
+  /** Whether a sync has ended since the last call. If not, one that is under way is suspect. */
+  boolean hasSyncedSinceLastCheck() {
+    long syncs = pace.syncs().endedCalls();
+    boolean hasSynced = syncs > syncsAtCheck.getAndSet(syncs);
+    if (!hasSynced && pace.syncs().isBusy()) {
+      suspect();
+    }
+    return hasSynced;
   }
 
   /** Notes an error that may be the whole disk's, so that its next check is thorough. */
@@ -66,21 +112,47 @@ public final class Disk {
    */
   void check() throws IOException {
     requireSameFolder();
-    freeBytes = Files.getFileStore(folder).getUsableSpace();
-    spareBytes = freeBytes + tempBytes.sum();
+    currentFreeBytes()
+        .ifPresent(
+            free -> {
+              freeBytes = free;
+              spareBytes = free + tempBytes.sum();
+            });
     if (suspected.getAndSet(false) || probeFails) {
       probeFails = true;
-      try (FileChannel probe =
-          FileChannel.open(
-              folder.resolve("probe"),
-              StandardOpenOption.CREATE,
-              StandardOpenOption.WRITE,
-              StandardOpenOption.DELETE_ON_CLOSE)) {
-        probe.write(ByteBuffer.allocate(1));
-        probe.force(false);
-      }
+      syncAByte();
       probeFails = false;
     }
+  }
+
+  /** Empty if the system's list of mounts cannot be read, which says nothing of this disk. */
+  OptionalLong currentFreeBytes() throws IOException {
+    FileStore known = fileStore;
+    if (known == null) {
+      try {
+        known = Files.getFileStore(folder);
+        fileStore = known;
+      } catch (IOException _) {
+        return OptionalLong.empty();
+      }
+    }
+    return OptionalLong.of(known.getUsableSpace());
+  }
+
+  private void syncAByte() throws IOException {
+    pace.syncs()
+        .time(
+            () -> {
+              try (FileChannel probe =
+                  FileChannel.open(
+                      folder.resolve("probe"),
+                      StandardOpenOption.CREATE,
+                      StandardOpenOption.WRITE,
+                      StandardOpenOption.DELETE_ON_CLOSE)) {
+                pace.timeWrite(1, () -> probe.write(ByteBuffer.allocate(1)));
+                probe.force(false);
+              }
+            });
   }
 
   /** An unmounted disk leaves its mount point behind, and a temporary file makes its folders. */

@@ -59,6 +59,12 @@ final class DiskScheduler {
   /** Whether a reader has run out of patience, and no request has ended since. */
   private volatile boolean stuck;
 
+  private final DiskPace pace;
+
+  DiskScheduler(DiskPace pace) {
+    this.pace = pace;
+  }
+
   boolean isReadingAhead() {
     return requestsUntilRest.get() > 0 && !stuck;
   }
@@ -79,7 +85,7 @@ final class DiskScheduler {
       if (!done.isDone()) {
         ByteBuffer buffer = DISCARDED.get().clear().limit((int) range.length());
         long start = System.nanoTime();
-        file.read(buffer, range.position());
+        pace.reads().time(() -> file.read(buffer, range.position()));
         if (!noteIfSlow(range.length(), System.nanoTime() - start)) {
           requestsUntilRest.decrementAndGet();
           noteQuick();
@@ -135,6 +141,9 @@ final class DiskScheduler {
 
   private boolean noteIfSlow(long bytes, long nanos) {
     boolean slow = nanos > SEEK_NANOS + bytes * NANOS_PER_BYTE;
+    if (slow) {
+      pace.noteMoved(bytes);
+    }
     if (slow && readsUntilForgotten.getAndSet(QUICK_READS_TO_FORGET) > 0) {
       requestsUntilRest.set(QUICK_REQUESTS_BEFORE_RESTING);
     }

@@ -1,17 +1,22 @@
 package io.stowage.storage.disk;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -25,9 +30,23 @@ public final class DiskSet {
 
   private static final double GOLDEN_RATIO = 0.6180339887498949;
 
+  /** A disk is slow beside another if a call takes so many times as long, and this much more. */
+  private static final double SLOW_FACTOR = 3;
+
+  private static final double SLOW_SECONDS = 0.1;
+
+  /**
+   * A slow disk counts as this much fuller, and so gets hardly any files while others have room.
+   */
+  private static final double WEIGHT_IF_SLOW = 0.001;
+
+  private final Executor threads =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("disk-call").daemon().factory());
+
+  private final Set<AwaitedWork> awaited = ConcurrentHashMap.newKeySet();
   private final AtomicInteger choices = new AtomicInteger();
 
-  /** For each disk whose check is under way, how many have been due since it began. */
+  /** For each disk whose check is under way, how many have been due without any sync. */
   private final Map<Disk, Integer> checking = new ConcurrentHashMap<>();
 
   /** Why the last check of a disk has failed. */
@@ -35,6 +54,8 @@ public final class DiskSet {
 
   private volatile List<Disk> working;
   private final int count;
+
+  private record AwaitedWork(CompletableFuture<?> result, Collection<Disk> used) {}
 
   private DiskSet(List<Disk> disks) {
     working = disks;
@@ -54,7 +75,7 @@ public final class DiskSet {
     long least = Long.MAX_VALUE;
     for (Disk disk : working) {
       try {
-        least = Math.min(least, Files.getFileStore(disk.folder()).getUsableSpace());
+        least = Math.min(least, disk.currentFreeBytes().orElse(0));
       } catch (IOException | UnsupportedOperationException _) {
         return 0;
       }
@@ -65,6 +86,16 @@ public final class DiskSet {
   /** See {@link Disk#spareBytes}. It never waits for a disk. */
   public long spareBytes() {
     return working.stream().mapToLong(Disk::spareBytes).sum();
+  }
+
+  /**
+   * Should be called every second, and never waits for a disk. Returns how many seconds the slowest
+   * disk has lately taken for a call.
+   */
+  public double measurePace() {
+    List<Disk> disks = working;
+    disks.forEach(disk -> disk.samplePace(threads));
+    return disks.stream().mapToDouble(disk -> disk.pace().callSeconds()).max().orElseThrow();
   }
 
   /** What is wrong with a disk that is still in use, because it is only full or is the last. */
@@ -108,7 +139,14 @@ public final class DiskSet {
   }
 
   private int choose(List<Disk> disks) {
-    double[] weights = disks.stream().mapToDouble(disk -> disk.freeBytes() + 1.0).toArray();
+    double quickest = disks.stream().mapToDouble(it -> it.pace().callSeconds()).min().orElseThrow();
+    double slow = SLOW_SECONDS + SLOW_FACTOR * quickest;
+    double[] weights =
+        disks.stream()
+            .mapToDouble(
+                it ->
+                    (it.freeBytes() + 1.0) * (it.pace().callSeconds() > slow ? WEIGHT_IF_SLOW : 1))
+            .toArray();
     double share = (Integer.toUnsignedLong(choices.getAndIncrement()) * GOLDEN_RATIO) % 1;
     double point = share * Arrays.stream(weights).sum();
     int chosen = 0;
@@ -123,7 +161,7 @@ public final class DiskSet {
     List<T> results = new ArrayList<>();
     for (Disk disk : working) {
       try {
-        results.add(operation.apply(disk));
+        results.add(untilGivenUp(List.of(disk), () -> operation.apply(disk)));
       } catch (IOException e) {
         if (!giveUp(disk, e)) {
           throw e;
@@ -131,6 +169,44 @@ public final class DiskSet {
       }
     }
     return results;
+  }
+
+  /**
+   * Waits for work that uses some disks, but throws as soon as one of them has been given up. A
+   * thread of its own does the work, and is left behind if that hangs.
+   */
+  public <T> T untilGivenUp(Collection<Disk> used, DiskWork<T> work) throws IOException {
+    if (count == 1) {
+      return work.run();
+    }
+    CompletableFuture<T> result = new CompletableFuture<>();
+    var entry = new AwaitedWork(result, used);
+    awaited.add(entry);
+    try {
+      if (!working.containsAll(used)) {
+        throw givenUp();
+      }
+      return result.completeAsync(() -> unchecked(work), threads).join();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof UncheckedIOException failure) {
+        throw failure.getCause();
+      }
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    } finally {
+      awaited.remove(entry);
+    }
+  }
+
+  private static <T> T unchecked(DiskWork<T> work) {
+    try {
+      return work.run();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static IOException givenUp() {
+    return new IOException("the disk has been given up");
   }
 
   /** Starts a check of every disk. It should be called every few seconds. */
@@ -141,12 +217,13 @@ public final class DiskSet {
   }
 
   private CompletableFuture<Boolean> check(Disk disk) {
-    int due = checking.merge(disk, 1, Integer::sum);
+    // A check may wait for long in the queue of a disk that is only slow.
+    boolean isMoving = disk.hasSyncedSinceLastCheck();
+    int due = checking.merge(disk, 1, (before, _) -> isMoving ? 2 : before + 1);
     if (due > 1) {
       return CompletableFuture.completedFuture(
           due > CHECKS_BEFORE_HUNG && failCheck(disk, new IOException("it does not answer")));
     }
-    Thread.Builder threads = Thread.ofPlatform().name("disk-check").daemon();
     return CompletableFuture.supplyAsync(
         () -> {
           try {
@@ -159,7 +236,7 @@ public final class DiskSet {
             checking.remove(disk);
           }
         },
-        threads::start);
+        threads);
   }
 
   private boolean failCheck(Disk disk, IOException cause) {
@@ -172,6 +249,10 @@ public final class DiskSet {
     boolean isDisksFault = !DiskErrors.isFull(cause) && !DiskErrors.isLackOfResources(cause);
     if (isDisksFault && working.size() > 1 && working.contains(disk)) {
       working = working.stream().filter(other -> !other.equals(disk)).toList();
+      awaited.stream()
+          .filter(work -> work.used().contains(disk))
+          .forEach(
+              work -> work.result().completeExceptionally(new UncheckedIOException(givenUp())));
       System.getLogger(DiskSet.class.getName())
           .log(
               System.Logger.Level.WARNING,
@@ -184,5 +265,10 @@ public final class DiskSet {
   /** Something that is done with one disk. */
   public interface DiskOperation<T> {
     T apply(Disk disk) throws IOException;
+  }
+
+  /** Something that may wait for disks. */
+  public interface DiskWork<T> {
+    T run() throws IOException;
   }
 }

@@ -32,6 +32,7 @@ public final class ReadAheadFile {
 
   private final FileChannel channel;
   private final DiskScheduler scheduler;
+  private final DiskCallTimer reads;
 
   /** The requests whose end has not been read yet, by position. */
   private final NavigableMap<Long, Request> planned = new TreeMap<>();
@@ -60,6 +61,7 @@ public final class ReadAheadFile {
   public ReadAheadFile(FileChannel channel, Disk disk) {
     this.channel = channel;
     this.scheduler = disk.scheduler();
+    this.reads = disk.pace().reads();
   }
 
   /** Announces ranges, in ascending order, each of which will be read from its start. */
@@ -103,6 +105,11 @@ public final class ReadAheadFile {
     int bytes = target.remaining();
     reach(position, position + bytes).forEach(scheduler::await);
     long start = System.nanoTime();
+    reads.time(() -> fill(position, target));
+    return scheduler.noteOwnRead(bytes, System.nanoTime() - start);
+  }
+
+  private void fill(long position, ByteBuffer target) throws IOException {
     for (long at = position; target.hasRemaining(); ) {
       int count = channel.read(target, at);
       if (count < 0) {
@@ -110,7 +117,6 @@ public final class ReadAheadFile {
       }
       at += count;
     }
-    return scheduler.noteOwnRead(bytes, System.nanoTime() - start);
   }
 
   /** Returns the requests for these bytes, and starts the one that follows them too. */

@@ -35,7 +35,8 @@ public final class TempFile implements Closeable {
     long end = start + bytes.remaining();
     try {
       while (bytes.hasRemaining()) {
-        channel.write(bytes, end - bytes.remaining());
+        disk.pace()
+            .timeWrite(bytes.remaining(), () -> channel.write(bytes, end - bytes.remaining()));
       }
     } catch (IOException e) {
       disk.suspect();

@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -236,10 +237,9 @@ public final class LocalDataFileStore implements DataFileSink {
     }
     if (!drafts.isEmpty()) {
       try {
-        drafts.forEach(
-            draft -> attemptRecorder.accept(draft.disk().folder(), draft.id().attempt()));
-        syncAndRenameAll(drafts);
-        syncNamesOf(drafts);
+        List<Disk> used = drafts.stream().map(UnsyncedFile::disk).distinct().toList();
+        untilGivenUp(used, drafts.getFirst().id(), () -> syncOn(used, drafts));
+        drafts.forEach(this::noteSynced);
       } catch (StowageException e) {
         leftByFailedSyncs.addAll(drafts);
         throw e;
@@ -247,12 +247,24 @@ public final class LocalDataFileStore implements DataFileSink {
     }
   }
 
-  private void syncNamesOf(List<UnsyncedFile> renamed) {
-    renamed.stream()
-        .map(UnsyncedFile::disk)
-        .distinct()
-        .forEach(disk -> Objects.requireNonNull(folderSyncs.get(disk)).await());
-    renamed.forEach(this::noteSynced);
+  private boolean syncOn(List<Disk> used, List<UnsyncedFile> drafts) {
+    drafts.forEach(draft -> attemptRecorder.accept(draft.disk().folder(), draft.id().attempt()));
+    syncAndRenameAll(drafts);
+    used.forEach(disk -> Objects.requireNonNull(folderSyncs.get(disk)).await());
+    return true;
+  }
+
+  /** Does some work with a synced file, but waits no longer once its disk has been given up. */
+  public <T> T untilDiskIsGivenUp(FileId id, Supplier<T> work) {
+    return untilGivenUp(diskOf(id).stream().toList(), id, work);
+  }
+
+  private <T> T untilGivenUp(List<Disk> used, FileId id, Supplier<T> work) {
+    try {
+      return disks.untilGivenUp(used, work::get);
+    } catch (IOException e) {
+      throw DamagedFileException.unreadable(id, e);
+    }
   }
 
   /** Nobody asks for these again, and only synced files are ever collected as garbage. */
@@ -261,6 +273,9 @@ public final class LocalDataFileStore implements DataFileSink {
       try {
         if (draft.equals(unsynced.get(draft.id())) && works(draft.disk())) {
           sync(List.of(draft.id()));
+        }
+        if (!works(draft.disk())) {
+          unsynced.remove(draft.id(), draft);
         }
         leftByFailedSyncs.remove(draft);
       } catch (StowageException _) {
@@ -505,7 +520,7 @@ public final class LocalDataFileStore implements DataFileSink {
 
   private void syncNames(Disk disk) {
     try {
-      syncFolder(folderOn(disk));
+      disk.pace().syncs().time(() -> syncFolder(folderOn(disk)));
     } catch (IOException e) {
       disk.suspect();
       throw DiskErrors.of("sync the folder " + folderOn(disk), e);

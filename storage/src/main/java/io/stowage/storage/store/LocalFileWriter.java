@@ -38,7 +38,7 @@ public final class LocalFileWriter implements DataFileOutput {
     ByteBuffer written = bytes.duplicate();
     try {
       while (bytes.hasRemaining()) {
-        channel.write(bytes);
+        draft.disk().pace().timeWrite(bytes.remaining(), () -> channel.write(bytes));
       }
     } catch (IOException e) {
       draft.disk().suspect();

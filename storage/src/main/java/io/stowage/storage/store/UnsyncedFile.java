@@ -55,7 +55,7 @@ final class UnsyncedFile {
     if (state == State.DRAFT) {
       try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
         WorkCounter.SYNCS.increment();
-        channel.force(false);
+        disk.pace().syncs().time(() -> channel.force(false));
         Files.move(path, name, StandardCopyOption.ATOMIC_MOVE);
         state = State.NAMED;
       } catch (IOException e) {

@@ -196,7 +196,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             transfers,
             pressure,
             scheduler,
-            new OutputFileReplicator(self, store, sender, copyPolicy, clock),
+            new OutputFileReplicator(self, store, sender, replicaReceiver, copyPolicy, clock),
             new PendingFutures(),
             observers,
             spec);

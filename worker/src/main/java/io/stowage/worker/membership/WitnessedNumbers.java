@@ -3,12 +3,16 @@ package io.stowage.worker.membership;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.origin.HighWaterMarkFile;
 import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import io.stowage.storage.disk.Disk;
+import io.stowage.storage.disk.DiskSet;
 import io.stowage.storage.store.LocalDataFileStore;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -28,6 +32,8 @@ public final class WitnessedNumbers {
 
   private final JoinedCatalogIdentityFile joined;
   private final NavigableSet<Long> unverified = new ConcurrentSkipListSet<>();
+
+  private volatile BiConsumer<Path, Runnable> onDisk = (_, write) -> write.run();
 
   public WitnessedNumbers(JoinedCatalogIdentityFile joined) {
     this.joined = joined;
@@ -54,6 +60,25 @@ public final class WitnessedNumbers {
   public void follow(LocalDataFileStore store) {
     joined.witnessedByFolder().forEach((disk, mark) -> mark.recoverFrom(store.folderIn(disk)));
     store.beforeSyncingNames((disk, attempt) -> noteFile(disk, store.folderIn(disk), attempt));
+    onDisk = (folder, write) -> writeUnlessGivenUp(store.disks(), folder.toAbsolutePath(), write);
+  }
+
+  /** The thread that registers the worker must get past a disk that hangs. */
+  private static void writeUnlessGivenUp(DiskSet disks, Path folder, Runnable write) {
+    List<Disk> used = disks.working().stream().filter(it -> it.folder().equals(folder)).toList();
+    try {
+      if (!used.isEmpty()) {
+        var _ =
+            disks.untilGivenUp(
+                used,
+                () -> {
+                  write.run();
+                  return folder;
+                });
+      }
+    } catch (IOException _) {
+      // The other disks have the number.
+    }
   }
 
   private void noteFile(Path disk, Path files, long attempt) {
@@ -80,6 +105,8 @@ public final class WitnessedNumbers {
   /** Takes note that the catalog has accepted some numbers, and has answered with a later one. */
   void verified(List<Long> presented, long answer) {
     presented.forEach(unverified::remove);
-    joined.witnessedByFolder().values().forEach(mark -> mark.raiseTo(answer));
+    joined
+        .witnessedByFolder()
+        .forEach((disk, mark) -> onDisk.accept(disk, () -> mark.raiseTo(answer)));
   }
 }

@@ -47,7 +47,7 @@ public interface WorkerFileInventory {
 
       @Override
       public boolean has(FileId file) {
-        return store.hasSynced(file);
+        return store.untilDiskIsGivenUp(file, () -> store.hasSynced(file));
       }
 
       @Override
@@ -62,7 +62,13 @@ public interface WorkerFileInventory {
 
       @Override
       public void delete(FileId file) {
-        store.delete(file);
+        var _ =
+            store.untilDiskIsGivenUp(
+                file,
+                () -> {
+                  store.delete(file);
+                  return file;
+                });
       }
 
       @Override

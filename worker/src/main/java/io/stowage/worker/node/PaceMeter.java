@@ -91,6 +91,11 @@ public final class PaceMeter implements PaceSource {
   }
 
   @Override
+  public boolean measuresDisks() {
+    return true;
+  }
+
+  @Override
   public synchronized void answered(boolean isSlow) {
     unansweredSince.ifPresent(since -> roundTrips.add(System.nanoTime() - since));
     unansweredSince = OptionalLong.empty();

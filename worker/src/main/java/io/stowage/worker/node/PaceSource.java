@@ -12,6 +12,11 @@ public interface PaceSource extends AutoCloseable {
   /** To be called just before each heartbeat is sent, with the tasks' times since the last one. */
   WorkerPace measure(ProcessorDemand.Times tasks);
 
+  /** Whether the disks should be measured too, which costs an idle one a sync in each second. */
+  default boolean measuresDisks() {
+    return false;
+  }
+
   /** Notes a coordinator's answer to a heartbeat, and whether it calls this worker slow. */
   default void answered(boolean isSlow) {}
 

@@ -2,6 +2,7 @@ package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.link.WorkerPace;
 import io.stowage.protocol.remote.BackupTransferRpc;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerCordonRpc;
@@ -84,10 +85,7 @@ public final class WorkerNode implements AutoCloseable {
             WorkerFileInventory.of(worker.store(), worker::verify),
             () -> {
               pauses.heartbeat();
-              return worker
-                  .currentLoad()
-                  .with(cordon().state())
-                  .with(pace.measure(worker.takeDemand()));
+              return worker.currentLoad().with(cordon().state()).with(measurePace());
             },
             book,
             Thread.ofPlatform().daemon(false));
@@ -103,6 +101,13 @@ public final class WorkerNode implements AutoCloseable {
     NodeAddress advertised = config.advertise();
     address =
         advertised.port() == 0 ? new NodeAddress(advertised.host(), bound.port()) : advertised;
+  }
+
+  private WorkerPace measurePace() {
+    WorkerPace measured = pace.measure(worker.takeDemand());
+    return pace.measuresDisks()
+        ? measured.withDiskSeconds(worker.store().disks().measurePace())
+        : measured;
   }
 
   /** Starts a worker that does not measure its speed. */

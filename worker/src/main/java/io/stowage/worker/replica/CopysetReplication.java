@@ -28,21 +28,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Replicates newly written files to the other members of their copyset.
  *
- * <p>The job waits for the second replica, and if no member accepts it, a spare worker is used. A
- * third replica that is allowed to wait is sent in the background, and on a saturated link is left
- * to repair. Each worker that has received the files passes them on too, so a table that is
- * replicated on 600 workers reaches them all in ten steps.
+ * <p>The job waits for two replicas, and if no member accepts one, a spare worker is used. A third
+ * replica that is allowed to wait is sent in the background, and on a saturated link is left to
+ * repair. Each worker that has received the files passes them on too, so a table that is replicated
+ * on 600 workers reaches them all in ten steps.
  *
- * <p>A copy on its way to a worker that lags does not keep a quick one from being sent its own, and
- * a target that falls silent becomes the last spare. So neither is waited for if another worker can
- * give the files their second machine, or their second rack. A copy that merely stalls has the
- * third one take its place in the foreground, which costs no more bytes.
+ * <p>{@link AwaitedReplicas} says which workers are needed, as others turn out to be late. A target
+ * that falls silent becomes the last spare.
  *
  * <p>If the task is worth repeating, all members are first asked to compute their replicas. One
  * that does not goes back into the queue, and is treated as above. But if it could compute later,
@@ -63,13 +60,12 @@ final class CopysetReplication {
   private final WriteDestination.CopyPolicy policy;
   private final Deque<WorkerId> members;
   private final Deque<WorkerId> spares;
-  private final List<WorkerId> copyset;
-  private final List<WorkerId> holders = new ArrayList<>();
+  private final CopyDelays delays;
+  private final AwaitedReplicas replicas;
   private final Deque<WorkerId> idleSenders = new ArrayDeque<>();
   private final List<Hop> underWay = new ArrayList<>();
   private final CompletableFuture<Void> second = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
-  private final boolean needed;
 
   /** The members that are computing while the job waits, and their outcomes. */
   private final Map<WorkerId, CompletableFuture<ComputedCopyOutcome>> offers =
@@ -87,7 +83,10 @@ final class CopysetReplication {
   private final Map<WorkerId, Set<FileId>> partlySent = new TreeMap<>();
 
   private final List<WorkerId> asked = new ArrayList<>();
-  private long chunksSeen;
+
+  /** Whether the files are safe, or never will be. */
+  private boolean isSettled;
+
   private double copiesSent;
   private int leftToRepair;
   private String lastRefusal = "";
@@ -113,7 +112,8 @@ final class CopysetReplication {
       WorkerId self,
       WritingTask task,
       List<DataFile> files,
-      WriteDestination destination) {
+      WriteDestination destination,
+      CopyDelays delays) {
     this.task = task;
     this.sender = sender;
     this.self = self;
@@ -124,16 +124,15 @@ final class CopysetReplication {
         new ArrayDeque<>(sender.laggingLast(destination.copies().stream().filter(seen::add)));
     this.spares =
         new ArrayDeque<>(sender.laggingLast(destination.spares().stream().filter(seen::add)));
-    this.needed = !members.isEmpty() || !spares.isEmpty();
-    this.copyset = List.copyOf(members);
+    this.delays = delays;
+    this.replicas = new AwaitedReplicas(self, destination, delays);
     interruptible.addAll(members);
-    holders.add(self);
     idleSenders.addAll(Collections.nCopies(WRITER_PARALLEL_COPIES, self));
   }
 
   /**
-   * Adds the first replicas to a batch that the caller sends. The result completes when the second
-   * replica has been synced.
+   * Adds the first replicas to a batch that the caller sends. The result completes when the files
+   * are safe.
    */
   CompletableFuture<Void> start(ReplicaSendBatch sendBatch) {
     nextHops().forEach(hop -> send(hop, sendBatch));
@@ -141,11 +140,19 @@ final class CopysetReplication {
     return second;
   }
 
+  void writerSynced() {
+    synchronized (this) {
+      replicas.synced(self);
+    }
+    completeIfDone();
+  }
+
+  /** Done when no copy is under way, and none will follow. */
   CompletableFuture<Void> ended() {
     return ended;
   }
 
-  /** The files with their holders so far, this worker first. */
+  /** The files with their holders so far. */
   synchronized List<DataFile> files() {
     return files.stream().map(file -> file.heldBy(holdersOf(file))).toList();
   }
@@ -155,7 +162,7 @@ final class CopysetReplication {
         partlySent.entrySet().stream()
             .filter(each -> each.getValue().contains(file.id()))
             .map(Map.Entry::getKey);
-    return Stream.concat(holders.stream(), others).distinct().toList();
+    return Stream.concat(replicas.holders().stream(), others).distinct().toList();
   }
 
   private synchronized List<DataFile> missingOn(WorkerId worker) {
@@ -182,68 +189,25 @@ final class CopysetReplication {
     return Math.round(files.stream().mapToLong(DataFile::size).sum() * copies);
   }
 
-  /**
-   * Called when the second replica is overdue. It tries one more worker, unless chunks are still
-   * being accepted or the link is busy, in which case another transfer would only add to the
-   * congestion. A member that is still computing is sent the bytes first.
-   */
-  void tryAnotherTarget() {
-    Runnable next;
-    synchronized (this) {
-      Deque<WorkerId> candidates = members.isEmpty() ? spares : members;
-      if (second.isDone() || !lacksSecond() || (candidates.isEmpty() && offers.isEmpty())) {
-        return;
-      }
-      long before = chunksSeen;
-      chunksSeen = asked.stream().mapToLong(sender::chunksAcceptedBy).sum();
-      if (chunksSeen > before || sender.linkIsBusy()) {
-        return;
-      }
-      if (offers.isEmpty()) {
-        Hop hop = open(self, candidates.removeFirst(), TransferPriority.FOREGROUND);
-        next = () -> send(hop);
-      } else {
-        var late = List.copyOf(offers.values());
-        next = () -> late.forEach(offer -> offer.complete(ComputedCopyOutcome.FAILED));
-      }
+  /** Turns to other workers if an awaited one is late. To be called often until they are safe. */
+  void passOverLateReplicas() {
+    if (second.isDone()) {
+      return;
     }
-    next.run();
+    overdueOffers().forEach(offer -> offer.complete(ComputedCopyOutcome.FAILED));
+    hopsForLateReplicas().forEach(this::send);
+    completeIfDone();
   }
 
-  /** Turns to quick workers if an awaited one has begun to lag, or has stalled. */
-  void passOverLaggingTargets() {
-    if (!second.isDone() && awaitsLateTarget()) {
-      hopToPromote().ifPresent(hop -> hop.promoted().complete(null));
-      nextHops().forEach(this::send);
-    }
+  private synchronized List<CompletableFuture<ComputedCopyOutcome>> overdueOffers() {
+    return offers.entrySet().stream()
+        .filter(offer -> delays.hasComputedForTooLong(offer.getKey()))
+        .map(Map.Entry::getValue)
+        .toList();
   }
 
-  private synchronized boolean awaitsLateTarget() {
-    return awaitedTargets().anyMatch(this::isLate);
-  }
-
-  private boolean isLate(WorkerId target) {
-    return sender.isLagging(target) || sender.isStalled(target);
-  }
-
-  private synchronized Optional<Hop> hopToPromote() {
-    return underWay.stream()
-        .filter(hop -> !hop.isAwaited() && !hop.computed() && hop.from().equals(self))
-        .filter(hop -> needsForegroundCopyOn(hop.to()) || isFirstInAnotherRack(hop.to()))
-        .findFirst();
-  }
-
-  private Stream<WorkerId> awaitedTargets() {
-    return underWay.stream().filter(Hop::isAwaited).map(Hop::to);
-  }
-
-  /**
-   * The awaited targets that should be as quick as the candidate. A member needs its copy anyway,
-   * and so steps in on less evidence than a spare.
-   */
-  private Stream<WorkerId> rivalsOf(WorkerId candidate) {
-    Predicate<WorkerId> isBehind = copyset.contains(candidate) ? this::isLate : sender::isLagging;
-    return awaitedTargets().filter(to -> !isBehind.test(to) || isBehind.test(candidate));
+  private synchronized List<Hop> hopsForLateReplicas() {
+    return replicas.isAnyLate() ? nextHops() : List.of();
   }
 
   private Hop open(WorkerId from, WorkerId to, TransferPriority priority) {
@@ -252,35 +216,45 @@ final class CopysetReplication {
 
   private Hop open(Hop hop) {
     asked.add(hop.to());
-    chunksSeen += sender.chunksAcceptedBy(hop.to());
     underWay.add(hop);
+    if (hop.isAwaited()) {
+      replicas.await(hop.to(), hop.computed());
+    }
     return hop;
   }
 
-  private boolean lacksSecond() {
-    return needed && holders.size() < 2;
+  private void promoteNeededHops() {
+    for (Hop hop : underWay) {
+      if (!hop.isAwaited()
+          && !hop.computed()
+          && hop.from().equals(self)
+          && replicas.needs(hop.to())) {
+        replicas.await(hop.to(), false);
+        hop.promoted().complete(null);
+      }
+    }
   }
 
-  /** A copy in the writer's own rack is enough only once no other rack is going to get one. */
-  private boolean awaitsAnotherRack() {
-    return holders.size() > 1
-        && policy.writersRack().containsAll(holders.subList(1, holders.size()))
-        && !awaitedTargets().allMatch(policy.writersRack()::contains);
-  }
-
-  private boolean needsForegroundCopyOn(WorkerId candidate) {
-    return lacksSecond() && rivalsOf(candidate).findAny().isEmpty();
-  }
-
-  /** Whether a member would be the first outside the writer's rack to have or await the files. */
-  private boolean isFirstInAnotherRack(WorkerId member) {
-    Stream<WorkerId> others = Stream.concat(holders.stream().skip(1), rivalsOf(member));
-    return !policy.writersRack().contains(member)
-        && others.allMatch(policy.writersRack()::contains);
+  /** Opens further transfers, beyond the writer's usual number, for as long as any is needed. */
+  private void openNeededHops(List<Hop> hops) {
+    while (!isSettled) {
+      Optional<WorkerId> next =
+          replicas.mostNeeded(Stream.concat(members.stream(), spares.stream()));
+      if (next.isEmpty()) {
+        return;
+      }
+      members.remove(next.get());
+      spares.remove(next.get());
+      idleSenders.remove(self);
+      hops.add(open(self, next.get(), TransferPriority.FOREGROUND));
+    }
   }
 
   private synchronized List<Hop> nextHops() {
     List<Hop> hops = new ArrayList<>();
+    if (!isSettled) {
+      promoteNeededHops();
+    }
     if (task.isWorthRepeating(1)) {
       for (WorkerId member :
           members.stream().filter(it -> !sender.isLagging(it)).filter(offered::add).toList()) {
@@ -291,9 +265,8 @@ final class CopysetReplication {
     }
     while (!idleSenders.isEmpty() && !members.isEmpty()) {
       WorkerId member = members.getFirst();
-      boolean mayWait =
-          policy.thirdMayWait() && !needsForegroundCopyOn(member) && !isFirstInAnotherRack(member);
-      if (mayWait && !offered.isEmpty() && (lacksSecond() || awaitsAnotherRack())) {
+      boolean mayWait = policy.thirdMayWait() && !replicas.needs(member);
+      if (mayWait && !offered.isEmpty() && !replicas.sufficeWithWriter()) {
         // It stays in the queue, since the other member may decline too.
         break;
       }
@@ -305,15 +278,7 @@ final class CopysetReplication {
                   mayWait ? TransferPriority.BACKGROUND : TransferPriority.FOREGROUND,
                   mayWait && mayComputeLater.remove(member))));
     }
-    for (WorkerId spare : List.copyOf(spares)) {
-      if (needsForegroundCopyOn(spare)
-          || (isFirstInAnotherRack(spare)
-              && members.stream().noneMatch(this::isFirstInAnotherRack))) {
-        spares.remove(spare);
-        idleSenders.remove(self);
-        hops.add(open(self, spare, TransferPriority.FOREGROUND));
-      }
-    }
+    openNeededHops(hops);
     return hops;
   }
 
@@ -346,7 +311,7 @@ final class CopysetReplication {
               missingOn(hop.to()),
               route,
               hop.promoted(),
-              unsent -> stopToCompute(hop.to(), unsent),
+              unsent -> stopToCompute(hop.to(), unsent) || isLeftToRepair(hop.to()),
               synced -> notePartlySent(hop.to(), synced)));
     } else if (hop.priority() == TransferPriority.BACKGROUND) {
       followComputing(
@@ -356,6 +321,11 @@ final class CopysetReplication {
       FutureCombinators.forward(batch.offer(task, hop.to()), outcome);
       followComputing(hop, outcome);
     }
+  }
+
+  /** Repair paces its copies, whereas writers would pile theirs up before a slow disk. */
+  private boolean isLeftToRepair(WorkerId to) {
+    return policy.thirdMayWait() && second.isDone() && sender.isLagging(to) && sender.isStalled(to);
   }
 
   /** A transfer to each member is stopped at most once, so that wavering cannot starve it. */
@@ -405,7 +375,7 @@ final class CopysetReplication {
   private synchronized List<Hop> arrived(Hop hop, double shareSent) {
     end(hop);
     copiesSent += shareSent;
-    holders.add(hop.to());
+    replicas.synced(hop.to());
     // Another holder would not give a background copy up, and repair would make it again.
     if (!policy.thirdMayWait()) {
       idleSenders.addLast(hop.to());
@@ -428,7 +398,9 @@ final class CopysetReplication {
     }
     end(hop);
     boolean wasStopped = FailureUnwrapper.unwrap(failure).state() == SqlState.QUERY_CANCELED;
-    if (wasStopped && task.mayBeRepeated() && interruptible.remove(hop.to())) {
+    if (wasStopped && isLeftToRepair(hop.to())) {
+      leftToRepair++;
+    } else if (wasStopped && task.mayBeRepeated() && interruptible.remove(hop.to())) {
       members.addFirst(hop.to());
     } else if (SilentWorkerException.isCauseOf(failure)) {
       fellSilent.add(hop.to());
@@ -443,6 +415,7 @@ final class CopysetReplication {
 
   private void end(Hop hop) {
     underWay.remove(hop);
+    replicas.ended(hop.to());
     if (Collections.frequency(idleSenders, hop.from()) < WRITER_PARALLEL_COPIES) {
       idleSenders.addLast(hop.from());
     }
@@ -457,8 +430,9 @@ final class CopysetReplication {
     boolean over;
     String refusal;
     synchronized (this) {
-      safe = !lacksSecond() && !awaitsAnotherRack();
-      over = underWay.isEmpty();
+      safe = replicas.areSafe();
+      over = underWay.isEmpty() && (safe || isSettled || !replicas.sufficeWithWriter());
+      isSettled |= safe || over;
       refusal = lastRefusal;
     }
     if (safe) {

@@ -23,20 +23,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Makes the files that tasks wrote durable: synced on this worker and on one other. Any further
- * replicas follow in the background.
+ * Makes the files that tasks wrote durable: synced on two machines, of which this one is usually
+ * the first. Any further replicas follow in the background.
  */
 public final class OutputFileReplicator {
-  private static final long PATIENCE_MILLIS = 1500;
-
   private static final long WATCH_MILLIS = 125;
 
-  /** A member is taken for slow if it falls below this, about 30 Mbit/s. */
-  private static final long SLOW_BYTES_PER_MILLI = 4000;
+  /**
+   * After so long, repair takes care of this worker's replica of files that are safe without it.
+   */
+  private static final long OWN_SYNC_SECONDS = 60;
 
   private final WorkerId self;
   private final LocalDataFileStore store;
   private final ReplicaSender sender;
+  private final ReplicaReceiver receiver;
   private final ComputedCopyPolicy policy;
   private final InstantSource clock;
   private final Map<Writer, CompletableFuture<Ended>> background = new ConcurrentHashMap<>();
@@ -65,12 +66,14 @@ public final class OutputFileReplicator {
       WorkerId self,
       LocalDataFileStore store,
       ReplicaSender sender,
+      ReplicaReceiver receiver,
       ComputedCopyPolicy policy,
       InstantSource clock) {
     this.policy = policy;
     this.self = self;
     this.store = store;
     this.sender = sender;
+    this.receiver = receiver;
     this.clock = clock;
   }
 
@@ -89,49 +92,46 @@ public final class OutputFileReplicator {
    */
   void replicate(List<Request> requests) {
     List<FileId> ids = requests.stream().flatMap(request -> request.ids().stream()).toList();
-    CompletableFuture<Void> synced =
-        CompletableFuture.runAsync(() -> store.sync(ids), Thread::startVirtualThread);
+    long bytes = requests.stream().mapToLong(Request::bytes).sum();
+    CompletableFuture<Void> synced = receiver.syncOwn(ids);
     ReplicaSendBatch sendBatch = new ReplicaSendBatch();
     List<CopysetReplication> all = new ArrayList<>();
     for (Request request : requests) {
-      List<CopysetReplication> replications = replicationsOf(request.task());
-      CompletableFuture<Void> copied =
+      List<CopysetReplication> replications = replicationsOf(request.task(), bytes);
+      CompletableFuture<Void> safe =
           FutureCombinators.allOf(
               replications.stream().map(each -> each.start(sendBatch)).toList());
+      CompletableFuture<Void> noted =
+          synced.thenRun(() -> replications.forEach(CopysetReplication::writerSynced));
+      // Copies fail too if this disk does, and its error says more.
       FutureCombinators.forward(
-          synced.thenCombine(copied, (_, _) -> durable(request.ids(), replications)),
+          safe.exceptionallyCompose(_ -> synced.thenCompose(_ -> safe))
+              .thenApply(_ -> durable(request.ids(), replications, noted)),
           request.durable());
+      var _ = noted.thenApply(_ -> false).exceptionally(request.durable()::completeExceptionally);
       all.addAll(replications);
     }
     sendBatch.dispatch(sender);
-    long bytes = requests.stream().mapToLong(Request::bytes).sum();
-    long patienceMillis = PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI;
-    watch(
-        all,
-        FutureCombinators.allOf(requests.stream().map(Request::durable).toList()),
-        patienceMillis / WATCH_MILLIS,
-        1);
+    watch(all, FutureCombinators.allOf(requests.stream().map(Request::durable).toList()));
   }
 
-  private DurableFiles durable(List<FileId> ids, List<CopysetReplication> replications) {
+  private DurableFiles durable(
+      List<FileId> ids, List<CopysetReplication> replications, CompletableFuture<Void> ownSync) {
+    CompletableFuture<Boolean> ownSyncEnded =
+        ownSync.handle((_, _) -> true).completeOnTimeout(false, OWN_SYNC_SECONDS, TimeUnit.SECONDS);
     background.put(
         new Writer(ids.getFirst().attempt(), ids.getFirst().task()),
         FutureCombinators.allOf(replications.stream().map(CopysetReplication::ended).toList())
-            .thenApply(_ -> new Ended(filesOf(replications, ids), clock.instant())));
+            .thenCombine(
+                ownSyncEnded, (_, _) -> new Ended(filesOf(replications, ids), clock.instant())));
     return new DurableFiles(
         filesOf(replications, ids),
         replications.stream().mapToLong(CopysetReplication::replicaBytes).sum());
   }
 
-  /**
-   * Looks for lagging targets until the files are durable. After every {@code patience} looks, one
-   * more worker may be tried all the same.
-   */
+  /** Looks for late replicas until the files are durable. */
   private static void watch(
-      List<CopysetReplication> replications,
-      CompletableFuture<Void> durable,
-      long patience,
-      long look) {
+      List<CopysetReplication> replications, CompletableFuture<Void> durable) {
     var _ =
         durable
             .handle((_, _) -> true)
@@ -139,17 +139,14 @@ public final class OutputFileReplicator {
             .thenAccept(
                 isDone -> {
                   if (!isDone) {
-                    replications.forEach(CopysetReplication::passOverLaggingTargets);
-                    if (look % patience == 0) {
-                      replications.forEach(CopysetReplication::tryAnotherTarget);
-                    }
-                    watch(replications, durable, patience, look + 1);
+                    replications.forEach(CopysetReplication::passOverLateReplicas);
+                    watch(replications, durable);
                   }
                 });
   }
 
   /** Files that go to the same workers travel together. */
-  private List<CopysetReplication> replicationsOf(WritingTask task) {
+  private List<CopysetReplication> replicationsOf(WritingTask task, long bytesOfBatch) {
     return task.written().stream()
         .collect(Collectors.groupingBy(each -> WritingTask.replicationOf(each.destination())))
         .values()
@@ -161,7 +158,8 @@ public final class OutputFileReplicator {
                     self,
                     task,
                     group.stream().map(WrittenFile::file).toList(),
-                    group.getFirst().destination()))
+                    group.getFirst().destination(),
+                    new CopyDelays(sender, bytesOfBatch)))
         .toList();
   }
 

@@ -59,6 +59,13 @@ public final class ReplicaReceiver implements AutoCloseable {
     onWriteThread(() -> store.sync(computed));
   }
 
+  /** Syncs files that a task has written here. It waits for its turn however long that takes. */
+  CompletableFuture<Void> syncOwn(List<FileId> written) {
+    return CompletableFuture.runAsync(writes::acquireUninterruptibly, Thread::startVirtualThread)
+        .thenRunAsync(() -> store.sync(written), threads)
+        .whenComplete((_, _) -> writes.release());
+  }
+
   /** When a replica, or a part of one, was last added to this worker. */
   Instant lastArrival() {
     return lastArrival;

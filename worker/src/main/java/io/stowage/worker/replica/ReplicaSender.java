@@ -54,8 +54,6 @@ public final class ReplicaSender implements AutoCloseable {
   private final BooleanSupplier compress;
   private final Map<TurnKey, Semaphore> turns = new ConcurrentHashMap<>();
   private final Set<Route> routesWithALeader = ConcurrentHashMap.newKeySet();
-  private final Map<WorkerId, Long> taken = new ConcurrentHashMap<>();
-
   private final UnansweredChunks unanswered = new UnansweredChunks(System::nanoTime);
   private final Semaphore furtherChunks = new Semaphore(FURTHER_CHUNKS);
   private volatile boolean closed;
@@ -213,9 +211,13 @@ public final class ReplicaSender implements AutoCloseable {
                         new ComputeCopiesRequest(tasks.getFirst().stage(), all, mayWait)));
   }
 
-  /** How many chunks, of any files, a worker has accepted from this one. */
-  long chunksAcceptedBy(WorkerId worker) {
-    return taken.getOrDefault(worker, 0L);
+  /** How long ago the newest chunk, of any files, was sent that a worker has accepted. */
+  long ageOfNewestAcceptedChunk(WorkerId worker) {
+    return unanswered.ageOfNewestAccepted(worker);
+  }
+
+  long usualChunkNanos() {
+    return unanswered.usualNanos();
   }
 
   boolean isLagging(WorkerId worker) {
@@ -288,16 +290,13 @@ public final class ReplicaSender implements AutoCloseable {
     if (closed || cancelled.getAsBoolean()) {
       return CompletableFuture.failedFuture(unwanted());
     }
-    CompletableFuture<Void> stored =
-        transfers.upload(
-            request,
-            promoted,
-            () ->
-                cancelled.getAsBoolean()
-                    ? CompletableFuture.failedFuture(unwanted())
-                    : unanswered.follow(request.peer(), workers.link(request.peer()).store(chunk)));
-    var _ = stored.thenRun(() -> taken.merge(request.peer(), 1L, Long::sum));
-    return stored;
+    return transfers.upload(
+        request,
+        promoted,
+        () ->
+            cancelled.getAsBoolean()
+                ? CompletableFuture.failedFuture(unwanted())
+                : unanswered.follow(request.peer(), workers.link(request.peer()).store(chunk)));
   }
 
   private static StowageException unwanted() {

@@ -2,7 +2,9 @@ package io.stowage.worker.replica;
 
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -18,6 +20,7 @@ final class UnansweredChunks {
 
   private final LongSupplier nanoClock;
   private final Set<Chunk> oldestFirst = new LinkedHashSet<>();
+  private final Map<WorkerId, Long> newestAcceptedSentAt = new HashMap<>();
   private double usualNanos;
 
   private static final class Chunk {
@@ -48,6 +51,16 @@ final class UnansweredChunks {
         .anyMatch(chunk -> chunk.peer.equals(peer));
   }
 
+  /** How long ago the last chunk was sent that the peer has accepted, or very long if none. */
+  synchronized long ageOfNewestAccepted(WorkerId peer) {
+    Long sentAt = newestAcceptedSentAt.get(peer);
+    return sentAt == null ? Long.MAX_VALUE : nanoClock.getAsLong() - sentAt;
+  }
+
+  synchronized long usualNanos() {
+    return Math.round(usualNanos);
+  }
+
   private synchronized Chunk sent(WorkerId peer) {
     var chunk = new Chunk(peer, nanoClock.getAsLong());
     oldestFirst.add(chunk);
@@ -57,6 +70,7 @@ final class UnansweredChunks {
   private synchronized void ended(Chunk chunk, boolean taken) {
     oldestFirst.remove(chunk);
     if (taken) {
+      newestAcceptedSentAt.merge(chunk.peer, chunk.sentAt, Math::max);
       // One long pause must not hide the next.
       double delay = Math.min((double) (nanoClock.getAsLong() - chunk.sentAt), stallNanos());
       usualNanos += RECENT_WEIGHT * (delay - usualNanos);

@@ -33,12 +33,19 @@ final class LimitedSpaceFileSystem {
   private final FileSystemProvider provider =
       standIn(FileSystemProvider.class, FileSystems.getDefault().provider(), withSettings());
 
+  private volatile boolean hidesMounts;
+
   Path at(Path folder) {
     return standIn(Path.class, folder, withSettings());
   }
 
   void leaveRoomFor(long bytes) {
     room.set(bytes);
+  }
+
+  /** As when the process has no descriptor left with which to read it. */
+  void hideListOfMounts() {
+    hidesMounts = true;
   }
 
   Set<Thread> writers() {
@@ -70,6 +77,9 @@ final class LimitedSpaceFileSystem {
           throw new IOException("No space left on device");
         }
       }
+    }
+    if (hidesMounts && method.getName().equals("getFileStore")) {
+      throw new IOException("Mount point not found");
     }
     Object[] real = Arrays.stream(arguments).map(it -> originals.getOrDefault(it, it)).toArray();
     try {

@@ -84,6 +84,7 @@ class ReplicationTest {
 
   @AfterEach
   void stop() {
+    gate.complete(null);
     engine.close();
     workers.values().forEach(Worker::close);
   }
@@ -303,6 +304,81 @@ class ReplicationTest {
     assertThat(file.holders())
         .contains(WRITER, quick)
         .allMatch(holder -> worker(holder).store().hasSynced(file.id()));
+  }
+
+  /** Its only member in another rack takes nothing, and no coordinator calls it slow. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSpareInAnotherRackStepsInForALateMember(boolean thirdMayWait) {
+    paused.add(ALL.get(1));
+    var policy = new WriteDestination.CopyPolicy(thirdMayWait, ALL.subList(2, 4));
+
+    assertThat(holdersOfAWrite(policy)).containsExactlyInAnyOrder(WRITER, ALL.get(2), ALL.get(4));
+    assertThat(worker(ALL.get(3)).store().inventory()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void twoMembersSufficeIfTheWritersOwnSyncIsLate(boolean thirdMayWait) {
+    holdSyncsOf(WRITER);
+
+    assertThat(holdersOfAWrite(new WriteDestination.CopyPolicy(thirdMayWait, List.of())))
+        .contains(ALL.get(1), ALL.get(2))
+        .doesNotContain(WRITER);
+
+    gate.complete(null);
+    assertThat(stages.execution().finishCopies().join().getFirst().holders()).contains(WRITER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotIfTheyShareARackOrAMachine(boolean machine) {
+    holdSyncsOf(WRITER);
+    List<List<WorkerId>> together = List.of(ALL.subList(1, 4));
+    var policy =
+        new WriteDestination.CopyPolicy(true, List.of(), together, machine ? together : List.of());
+
+    assertThat(holdersOfAWrite(policy)).contains(ALL.get(4)).doesNotContain(WRITER, ALL.get(3));
+  }
+
+  @Test
+  void aLateWriterIsWaitedForIfNoOtherCanGiveASecondRack() throws InterruptedException {
+    holdSyncsOf(WRITER);
+    var policy =
+        new WriteDestination.CopyPolicy(true, List.of(), List.of(ALL.subList(1, 5)), List.of());
+    var writing =
+        CompletableFuture.supplyAsync(() -> holdersOfAWrite(policy), Thread::startVirtualThread);
+    Thread.sleep(2000);
+    gate.complete(null);
+
+    assertThat(writing.join()).contains(WRITER);
+  }
+
+  @Test
+  void disksThatAreAllSlowCauseNoFurtherCopies() throws InterruptedException {
+    ALL.forEach(this::holdSyncsOf);
+    var policy = new WriteDestination.CopyPolicy(true, List.of());
+    var writing =
+        CompletableFuture.supplyAsync(() -> holdersOfAWrite(policy), Thread::startVirtualThread);
+    Thread.sleep(3000);
+    gate.complete(null);
+
+    assertThat(writing.join()).isSubsetOf(ALL.subList(0, 3));
+    assertThat(senders).hasSizeLessThanOrEqualTo(2);
+  }
+
+  private void holdSyncsOf(WorkerId id) {
+    worker(id).store().beforeSyncingNames((_, _) -> gate.join());
+  }
+
+  /** Workers 1 and 2 are its members, and 3 and 4 its spares. */
+  private List<WorkerId> holdersOfAWrite(WriteDestination.CopyPolicy policy) {
+    var destination =
+        new WriteDestination(
+            RoutingInterval.ALL, 0, 1, ALL.subList(1, 3), ALL.subList(3, 5), policy);
+    DataFile file = stages.write(10, 1, destination).reports().getFirst().files().getFirst();
+    assertThat(file.holders()).allMatch(holder -> worker(holder).store().hasSynced(file.id()));
+    return file.holders();
   }
 
   private void assertReachesAll() {

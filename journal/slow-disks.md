@@ -1,0 +1,43 @@
+# No write waits for one slow disk
+
+**Decision.** Workers measure their disks, and the one model of health judges them. A write is done at the first two machines that have synced it, in two racks, whichever they are.
+
+## The problem
+On 71 machines, one disk whose syncs took half a second halved the cluster's rate, and the typical small job went from 0.6 s to 36. Its worker stayed `quick`.
+Every write waited for its writer's own sync, and for the only member of its copyset in another rack. Jobs that wait keep their places, so the others queued behind them.
+
+## What a disk's speed is
+Only the last was built. The others were rejected by reasoning.
+
+| Signal | Verdict |
+|---|---|
+| The time of each call, with its queue | The busiest disk would be the slowest, as [the busiest processors once were](worker-speed.md#busy-is-not-slow) |
+| The kernel's counters for the device | They need Linux and a way from a folder to its device, and miss network file systems |
+| Only the time of a probe | It waits behind the worker's own large writes, and misses slow reads |
+| **The time in which any call was under way, for each call served** | Chosen, for syncs, writes and reads apart (`DiskCallTimer`). A call that hangs counts while it lasts. |
+
+Every 4 MB that the disk moves count as one more call, so a disk that moves over about 25 MB/s is never slow. A disk without syncs gets a trial of one byte each second. So all workers have a fresh figure to be compared with,
+and one that is avoided can show its recovery. The figure is the median of five seconds. A worker is slow if its slowest disk takes about 0.18 s for a call, and three times the typical time more.
+
+## Which replicas a write waits for
+`CopysetReplication` had one rule for the second machine, one for the second rack and a timer, and all three assumed that the writer was a holder. `AwaitedReplicas` has one:
+**a worker is needed if it would spread the files wider than the holders and the awaited workers that are not late.** The writer's own sync is one of the awaited.
+
+| A replica is | If | Who steps in |
+|---|---|---|
+| Stalled | A chunk, or the writer's sync, has taken 0.2 s and four times the usual | A member, which needs its copy anyway |
+| Lagging | The coordinators say so | Also a spare |
+| Overdue | It has accepted nothing that was sent in the last second, plus four times what the first sync and a usual chunk took, plus its bytes at 4 MB/s. The link is not busy. | Also a spare, even a lagging one |
+
+Nothing is overdue before some worker has synced the files, and the patience grows with the time that this took. That keeps an overloaded cluster from adding to its own load.
+A writer that is on time is still waited for, since the next job usually reads the files there. So is a slow worker that is the only one outside a rack: no promise of durability was traded.
+
+Once files are safe, a third copy that may wait is left to repair if its target both lags and is stalled. Writers would otherwise queue up without limit before it.
+
+## Measured
+See below.
+
+## Still open
+- A replicated table waits five seconds for its copy on a slow disk, and a compaction or a change of layout waits for its third copies however slow they are.
+- A worker with twelve disks is avoided as a whole for one of them.
+- A disk whose reads alone are slow is tried again every half minute, since a trial would be answered from the page cache.

@@ -1,5 +1,6 @@
 package io.stowage.acceptance.patch;
 
+import io.stowage.model.table.DataFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
@@ -309,9 +310,18 @@ class PatchedOutputsTest {
   private static void awaitThirdCopiesOfFacts() throws InterruptedException {
     String copies = "SELECT min_copies FROM system.tables WHERE name = 'facts'";
     for (int tries = 0; !answer(copies).equals(List.of("3")); tries++) {
-      assertThat(tries).as("looks for the third copies").isLessThan(1200);
+      assertThat(tries)
+          .as(() -> "min_copies is %s; the holders are %s".formatted(answer(copies), holdersOfFacts()))
+          .isLessThan(1200);
       Thread.sleep(50);
     }
+  }
+
+  private static List<String> holdersOfFacts() {
+    return cluster.manifest("facts").files().stream()
+        .flatMap(DataFile::storedFiles)
+        .map(file -> file.id() + " on " + file.holders())
+        .toList();
   }
 
   private static JobMetrics assertWithinNaivePlan(String query) {
@@ -332,6 +342,8 @@ class PatchedOutputsTest {
         "SET incremental = on",
         "INSERT INTO facts SELECT i, DATE '2024-01-01' + i % 300, 0 FROM generate_series(1, 120000) g(i)");
     create(query);
+    // A vector goes to the listed holders of its file, and this cluster has no repair to add more.
+    awaitThirdCopiesOfFacts();
     run("DELETE FROM facts WHERE k < 300");
     awaitThirdCopiesOfFacts();
     assertThat(answer("EXPLAIN CREATE OR REPLACE TABLE result AS " + query).getLast())

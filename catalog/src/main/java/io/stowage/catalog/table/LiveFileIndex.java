@@ -4,6 +4,7 @@ import com.google.common.collect.Iterators;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.SoleCopySearch;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
@@ -20,9 +21,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -35,6 +38,12 @@ import java.util.stream.Stream;
  * KeptFileStore}.
  */
 final class LiveFileIndex {
+  /** Commands wait while one step of a search runs. */
+  private static final int FILES_PER_SEARCH = 50_000;
+
+  /** Unpacking an attempt takes as long as looking at so many files. */
+  private static final int FILES_PER_ATTEMPT = 50;
+
   private final NavigableMap<Long, List<String>> keysOfAttempt = new TreeMap<>();
   private WorkerHoldingCounter holdings = new WorkerHoldingCounter();
   private final Set<Long> cloned = new HashSet<>();
@@ -241,6 +250,34 @@ final class LiveFileIndex {
       }
     }
     return files;
+  }
+
+  /**
+   * Looks, from an attempt on, for a file that one of the {@code stopping} workers holds and none
+   * of the {@code running} ones.
+   */
+  SoleCopySearch findSoleCopy(
+      List<WorkerId> stopping, Set<WorkerId> running, long first, Predicate<FileId> isExpendable) {
+    BitSet numbers = WorkerNumbers.of(stopping);
+    var range = new FileIdRange(Optional.of(new FileId(first, 0, 0)), Optional.empty());
+    int room = FILES_PER_SEARCH;
+    for (long attempt : attemptsIn(range)) {
+      if (room <= 0) {
+        return new SoleCopySearch(Optional.empty(), OptionalLong.of(attempt));
+      }
+      AttemptFileGroup group = group(attempt).orElseThrow();
+      Optional<FileId> found =
+          group.holderLists().positionsOf(numbers).stream()
+              .filter(i -> group.holders(i).stream().noneMatch(running::contains))
+              .mapToObj(group::id)
+              .filter(isExpendable.negate())
+              .findFirst();
+      if (found.isPresent()) {
+        return new SoleCopySearch(found, OptionalLong.empty());
+      }
+      room -= FILES_PER_ATTEMPT + group.size();
+    }
+    return new SoleCopySearch(Optional.empty(), OptionalLong.empty());
   }
 
   /** The groups of a version whose files are all live. */

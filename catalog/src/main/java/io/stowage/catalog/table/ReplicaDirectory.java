@@ -1,6 +1,7 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.Maps;
+import io.stowage.catalog.reply.SoleCopySearch;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.FileIdRange;
@@ -142,6 +143,11 @@ public final class ReplicaDirectory {
   /** See {@link LiveFileIndex#filesAfter}. */
   public List<DataFile> filesAfter(Optional<FileId> after, int replicas) {
     return liveFiles.filesAfter(after, replicas);
+  }
+
+  /** See {@link LiveFileIndex#findSoleCopy}. Jobs can do without a second layout. */
+  public SoleCopySearch findSoleCopy(List<WorkerId> stopping, List<WorkerId> running, long first) {
+    return liveFiles.findSoleCopy(stopping, Set.copyOf(running), first, this::isInSecondLayout);
   }
 
   /** Whether a file is live, and belongs to a second layout. */

@@ -2,6 +2,7 @@ package io.stowage.catalog.table;
 
 import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
+import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -374,7 +375,8 @@ final class ReplicaRepairFinder {
 
   /**
    * Chooses a copyset for a file that may be anywhere: those of its holders that are in the
-   * placement, filled up from the copyset of the first.
+   * placement, filled up from the copyset of the first. If they are all in one rack, as after the
+   * other was down, the last makes way for one of these in another.
    */
   private List<WorkerId> homeAround(List<WorkerId> holders) {
     List<WorkerId> staying =
@@ -388,16 +390,21 @@ final class ReplicaRepairFinder {
             .flatMap(first -> Stream.ofNullable(homesOfWorkers.get(first)))
             .flatMap(home -> home.members().stream());
     Set<String> machines = new HashSet<>();
-    List<WorkerId> home = new ArrayList<>();
-    Stream.concat(staying.stream(), partners)
-        .forEach(
-            worker -> {
-              if (home.size() < Copyset.COPIES
-                  && machines.add(topology.worker(worker).orElseThrow().spec().machine())) {
-                home.add(worker);
-              }
-            });
+    List<WorkerId> candidates =
+        Stream.concat(staying.stream(), partners)
+            .filter(worker -> machines.add(specOf(worker).machine()))
+            .toList();
+    List<WorkerId> home = new ArrayList<>(candidates.stream().limit(Copyset.COPIES).toList());
+    candidates.stream()
+        .filter(worker -> !specOf(worker).rack().equals(specOf(home.getFirst()).rack()))
+        .findFirst()
+        .filter(inAnotherRack -> !home.contains(inAnotherRack))
+        .ifPresent(inAnotherRack -> home.set(home.size() - 1, inAnotherRack));
     home.addAll(topology.spares(home, Copyset.COPIES - home.size()));
     return home;
+  }
+
+  private WorkerSpec specOf(WorkerId worker) {
+    return topology.worker(worker).orElseThrow().spec();
   }
 }

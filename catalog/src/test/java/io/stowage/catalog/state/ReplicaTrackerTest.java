@@ -400,6 +400,17 @@ class ReplicaTrackerTest {
   }
 
   @Test
+  void aDeletionVectorFollowsAThirdCopyThatWasListedAfterIt() {
+    FileId file = s.write("t", w(0), w(1));
+    s.deleteRow("t", w(0), w(1));
+    catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(copies(w(2), now(), file))));
+
+    repair();
+
+    assertThat(s.files("t").getFirst().readers()).containsExactly(w(0), w(1), w(2));
+  }
+
+  @Test
   void aWorkerThatIsLostForGoodKeepsNoDeletionVectorOnADrainedOne() {
     s.write("t", w(0), w(1), w(2));
     s.deleteRow("t", w(0), w(1), w(2));

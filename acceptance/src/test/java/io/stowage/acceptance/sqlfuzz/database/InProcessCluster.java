@@ -14,6 +14,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -66,7 +67,11 @@ public final class InProcessCluster implements AutoCloseable {
   }
 
   public Table table(String name) {
-    return coordinator.read(new CatalogQuery.ReadManifest(name)).orElseThrow().table();
+    return manifest(name).table();
+  }
+
+  public TableManifest manifest(String name) {
+    return coordinator.read(new CatalogQuery.ReadManifest(name)).orElseThrow();
   }
 
   /** What the catalog recorded of the latest job. */

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.session;
 
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
@@ -69,7 +70,7 @@ record SessionBinder(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var points = PastPointEvaluation.of(statement);
-    var pastPoints = new HashMap<>(points.valuesToDescribe(query -> valueOf(query, List.of())));
+    var pastPoints = new HashMap<>(points.valuesToDescribe(query -> valueOf(query, List.of(), Optional.empty())));
     transaction.snapshotIfFixed().ifPresent(at -> pastPoints.put(TransactionSnapshot.POINT, at));
     var resolved = resolve(statement, pastPoints);
     return cancellable.call(
@@ -81,10 +82,12 @@ record SessionBinder(
                         transaction.settingsInScope(), query, declared, cancellation)));
   }
 
-  Value valueOf(LazilyParsedQuery query, List<ParameterValue> parameters) {
+  Value valueOf(
+      LazilyParsedQuery query, List<ParameterValue> parameters, Optional<StepMoment> moment) {
     return cancellable.call(
         cancellation ->
-            catalogQueries.valueOf(transaction.settingsInScope(), query, parameters, cancellation));
+            catalogQueries.valueOf(
+                transaction.settingsInScope().at(moment), query, parameters, cancellation));
   }
 
   /** A statement must fail before its first part has run, since no savepoint could undo that. */

@@ -21,7 +21,7 @@ final class ReadOnlyRule {
     }
   }
 
-  private static boolean allows(SqlStatement statement) {
+  static boolean allows(SqlStatement statement) {
     return switch (statement) {
       case SqlStatement.Explain explain -> !explain.analyze() || allows(explain.statement());
       case SqlStatement.Insert _,

@@ -51,7 +51,8 @@ record StatementRequestBuilder(
     if (settings.isReadOnly()) {
       ReadOnlyRule.requireAllowed(resolved.statement());
     }
-    if (settings.isRepeatableRead() && !statement.changes().isEmpty()) {
+    if (settings.isRepeatableRead()
+        && !(statement.changes().isEmpty() && ReadOnlyRule.allows(resolved.statement()))) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a REPEATABLE READ transaction can only read; write under READ COMMITTED");

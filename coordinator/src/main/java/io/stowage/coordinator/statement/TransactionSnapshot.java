@@ -64,17 +64,28 @@ public record TransactionSnapshot(long serial) {
         pastNames.put(table.name(), new PastTableName(table.name(), true, version).toString());
       }
     }
-    ReadTablesReply past =
-        catalog.call(
-            new CatalogQuery.ReadTables(
-                present.user(),
-                pastNames.values().stream()
-                    .map(name -> new RequiredPrivilege(name, RequiredPrivilege.Right.SELECT))
-                    .toList()));
+    ReadTablesReply past = readPast(pastNames, present, catalog);
     TableLookup kept = TableLookup.of(past.tables());
     return present.with(
         name -> kept.find(pastNames.getOrDefault(name, name)).or(() -> present.tables().find(name)),
         past.hiddenBounds());
+  }
+
+  /** A version may have expired just now, or have ended before the user's present grant. */
+  private static ReadTablesReply readPast(
+      Map<String, String> pastNames, PlanningSnapshot present, Catalog catalog) {
+    try {
+      return catalog.call(
+          new CatalogQuery.ReadTables(
+              present.user(),
+              pastNames.values().stream()
+                  .map(name -> new RequiredPrivilege(name, RequiredPrivilege.Right.SELECT))
+                  .toList()));
+    } catch (StowageException e) {
+      throw e.state() == SqlState.INSUFFICIENT_PRIVILEGE || e.state() == SqlState.UNDEFINED_TABLE
+          ? changed(String.join("\" or \"", pastNames.keySet()))
+          : e;
+    }
   }
 
   /**

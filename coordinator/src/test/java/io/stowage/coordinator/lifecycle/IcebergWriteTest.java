@@ -129,6 +129,15 @@ class IcebergWriteTest extends IcebergClusterTestBase {
   }
 
   @Test
+  void aSnapshotCannotWrite() throws IOException {
+    client.run(CREATE);
+    assertThat(client.error("BEGIN ISOLATION LEVEL REPEATABLE READ; " + APPEND))
+        .startsWith("0A000");
+    client.run("ROLLBACK");
+    assertTableHas(100, 1);
+  }
+
+  @Test
   void concurrentAppendsAllArrive() throws IOException {
     client.run(CREATE);
     Stream.generate(() -> cluster.connect().start(APPEND))

@@ -155,4 +155,15 @@ class RepeatableReadTest extends InMemoryClusterTestBase {
         .isEqualTo("1");
     assertThat(client.message(count)).isEqualTo(other.run(count)).isNotEqualTo("1");
   }
+
+  @Test
+  void aVersionThatEndedBeforeTheReadersGrantIsAConflictAndNoDenial() {
+    cluster.first().connect(BuiltInUsers.ADMIN).run("CREATE USER reader");
+    SessionTestClient reader = cluster.first().connect("reader");
+    writer.run("GRANT SELECT ON u TO reader");
+    reader.run(BEGIN + "; SELECT n FROM u");
+    writer.run(
+        "INSERT INTO u VALUES (2); GRANT SELECT ON u TO PUBLIC; REVOKE SELECT ON u FROM reader");
+    assertThat(reader.error("SELECT n FROM u")).startsWith("40001");
+  }
 }

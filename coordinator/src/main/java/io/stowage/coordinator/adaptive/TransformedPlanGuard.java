@@ -226,9 +226,10 @@ final class TransformedPlanGuard {
     }
   }
 
+  /** A window that has run has its summary for a further input, which changes none of its rows. */
   private static boolean haveSameOperators(PhysicalPlan a, PhysicalPlan b) {
     return a.operator().equals(b.operator())
-        && IntStream.range(0, a.inputs().size())
+        && IntStream.range(0, Math.min(a.inputs().size(), b.inputs().size()))
             .allMatch(i -> haveSameOperators(a.inputs().get(i), b.inputs().get(i)));
   }
 

@@ -195,4 +195,18 @@ class TransformedPlanGuardTest {
 
     assertThat(fixture.run(sql).shuffled()).isGreaterThan(plain(PlannerMode.NAIVE, sql).shuffled());
   }
+
+  @Test
+  void aShareOfATotalIsComparedWithThePlainPlansWindow() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE loads PARTITIONED BY HASH (code) SORTED BY (code) AS SELECT i AS id, CASE WHEN i % 10 < 6 THEN 7 ELSE i % 5000 END AS lane, i % 97 AS kg, 'x' || i % 3001 AS code FROM generate_series(1, 240000) i");
+    fixture.run(
+        "CREATE TABLE legs PARTITIONED BY HASH (lane) AS SELECT i AS id, i % 9000 AS lane FROM generate_series(1, 60000) i");
+
+    assertThat(
+            withinBound(
+                    "SELECT code, sum(share), count(*) FROM (SELECT lane, code, kg * 100.0 / sum(kg) OVER () AS share FROM loads) p JOIN legs USING (lane) GROUP BY code")
+                .rows())
+        .hasSize(3001);
+  }
 }

@@ -136,4 +136,19 @@ class CopyFromUrlTest extends ExternalFilesTestBase {
     assertThat(run("SELECT code, amount FROM read_csv('@/out') ORDER BY amount"))
         .isEqualTo("|10\n%s|20".formatted(code));
   }
+
+  @Test
+  void aLargeJsonFileThatLacksAKeyIsRefusedToo() throws IOException {
+    write("in.json", "{\"id\": 1, \"note\": \"%s\"}\n".formatted("x".repeat(1000)).repeat(25_000));
+    run("CREATE TABLE t (%s)".formatted(NUMBERS));
+    assertThat(error("COPY t FROM '@/in.json'")).startsWith("42703").contains("kilos");
+  }
+
+  @Test
+  void aKeyFillsItsColumnInEitherSpelling() throws IOException {
+    write(
+        "in.json",
+        "{\"id\": 1, \"Kilos\": 5}\n{\"id\": 2, \"kilos\": 6}\n{\"id\": 3, \"kilos\": 7, \"Kilos\": 0}\n");
+    assertThat(rowsAfter(NUMBERS, () -> run("COPY t FROM '@/in.json'"))).isEqualTo("1|5\n2|6\n3|7");
+  }
 }

@@ -63,7 +63,7 @@ final class JsonKeyCheck {
 
   private void add(String key) {
     if (!seen.contains(key)) {
-      String name = known.contains(key) ? key : columnNameOf.apply(key);
+      String name = required.contains(key) ? key : columnNameOf.apply(key);
       if (known.contains(name) || seen.size() < MOST_OTHER_KEYS) {
         seen.add(name);
       }

@@ -167,6 +167,10 @@ final class JsonLinesSplitReader implements FileColumnReader {
 
   /** Another file may spell a column otherwise, but two keys of one file are two columns. */
   private String columnNameOf(String key) {
+    if (source.isOfCopy()) {
+      // The table has no column for the second, and a line's exact spelling goes first.
+      return new FileColumnNames(namesOf(source.columns())).respell(List.of(key)).getFirst();
+    }
     FileColumnNames known =
         new FileColumnNames(
             Stream.concat(

@@ -123,12 +123,12 @@ final class RecordedClustersTest {
     for (String schema : List.of("early", "late")) {
       check.execute("CREATE TABLE %s.made_since (id INTEGER)".formatted(schema));
       check.expectNumber(
-          "SELECT has_table_privilege('%s_colleague', '%1$s.made_since', 'SELECT')::integer"
+          "SELECT has_table_privilege('%s_colleague', '%1$s.made_since', 'SELECT')::integer AS count"
               .formatted(schema),
           1);
       Path jobs = cluster.folder().resolve(schema + ".sql");
       var again = cluster.stowage("run", "--night", schema + "-1", "--param", "DAY=1", jobs);
-      assertThat(again.out() + again.err()).containsAnyOf("done in an earlier run", "stale");
+      assertThat(again.out() + again.err()).containsAnyOf("An earlier run has done 4 of the jobs", "stale");
       check.expectNumber("SELECT count(*) FROM %s.nightly".formatted(schema), 88);
     }
   }

@@ -70,7 +70,9 @@ record SessionBinder(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var points = PastPointEvaluation.of(statement);
-    var pastPoints = new HashMap<>(points.valuesToDescribe(query -> valueOf(query, List.of(), Optional.empty())));
+    var pastPoints =
+        new HashMap<>(
+            points.valuesToDescribe(query -> valueOf(query, List.of(), Optional.empty())));
     transaction.snapshotIfFixed().ifPresent(at -> pastPoints.put(TransactionSnapshot.POINT, at));
     var resolved = resolve(statement, pastPoints);
     return cancellable.call(

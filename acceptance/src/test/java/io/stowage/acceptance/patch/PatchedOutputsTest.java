@@ -1,12 +1,12 @@
 package io.stowage.acceptance.patch;
 
-import io.stowage.model.table.DataFile;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.acceptance.sqlfuzz.database.QueryAnswer;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.table.DataFile;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -311,7 +311,10 @@ class PatchedOutputsTest {
     String copies = "SELECT min_copies FROM system.tables WHERE name = 'facts'";
     for (int tries = 0; !answer(copies).equals(List.of("3")); tries++) {
       assertThat(tries)
-          .as(() -> "min_copies is %s; the holders are %s".formatted(answer(copies), holdersOfFacts()))
+          .as(
+              () ->
+                  "min_copies is %s; the holders are %s"
+                      .formatted(answer(copies), holdersOfFacts()))
           .isLessThan(1200);
       Thread.sleep(50);
     }

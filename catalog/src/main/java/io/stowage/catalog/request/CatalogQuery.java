@@ -37,6 +37,7 @@ import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.reply.SoleCopySearch;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.reply.UnerasedCopy;
 import io.stowage.catalog.reply.VersionDifference;
@@ -103,6 +104,13 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
 
   /** The present holders of each of these files. None for one that is not live. */
   record FindHolders(List<FileId> files) implements CatalogQuery<List<List<WorkerId>>> {}
+
+  /**
+   * Looks, from an attempt on, for a live file that one of the {@code stopping} workers holds and
+   * none of the {@code running} ones. Second layouts are left out.
+   */
+  record FindSoleCopy(List<WorkerId> stopping, List<WorkerId> running, long firstAttempt)
+      implements CatalogQuery<SoleCopySearch> {}
 
   /** Those of these files that belong to a second layout. */
   record FindSecondLayoutFiles(List<FileId> files) implements CatalogQuery<List<FileId>> {}

@@ -136,6 +136,8 @@ final class CatalogQueryProcessor {
               files.stream()
                   .map(file -> tables.replicas().holders(file).orElse(List.of()))
                   .toList());
+      case CatalogQuery.FindSoleCopy(var stopping, var running, long firstAttempt) ->
+          ready(tables.replicas().findSoleCopy(stopping, running, firstAttempt));
       case CatalogQuery.FindSecondLayoutFiles(List<FileId> files) ->
           ready(files.stream().filter(tables.replicas()::isInSecondLayout).toList());
 

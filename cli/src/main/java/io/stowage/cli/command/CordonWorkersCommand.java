@@ -4,6 +4,7 @@ import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.cli.maintenance.CopiesElsewhere;
 import io.stowage.cli.maintenance.WorkerCordons;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -35,14 +36,18 @@ public abstract class CordonWorkersCommand extends CliSubcommand {
   @Command(
       name = "cordon",
       description = {
-        "Gives a worker no new tasks, and returns when it may be stopped. Its files stay.",
+        "Gives a worker no new tasks, and returns when no job needs it and its files can be read elsewhere.",
         "The cordon goes on if this command is interrupted, and ends when the worker restarts."
       })
   public static final class Cordon extends CordonWorkersCommand {
     @Override
-    void run(WorkerCordons cordons) {
+    void run(WorkerCordons cordons, CopiesElsewhere copies) {
       cordons.set(true);
-      cordons.await(needed -> out().printf("Waiting for the jobs on %s.%n", needed));
+      do {
+        cordons.await(needed -> out().printf("Waiting for the jobs on %s.%n", needed));
+      } while (copies.await(
+          () ->
+              out().println("Waiting for repair, since no other running worker has some files.")));
       cordons.workers().keySet().forEach(id -> out().printf("%s may be stopped.%n", id));
     }
   }
@@ -50,13 +55,13 @@ public abstract class CordonWorkersCommand extends CliSubcommand {
   @Command(name = "uncordon", description = "Lets a cordoned worker take tasks again.")
   public static final class Uncordon extends CordonWorkersCommand {
     @Override
-    void run(WorkerCordons cordons) {
+    void run(WorkerCordons cordons, CopiesElsewhere copies) {
       cordons.set(false);
       cordons.workers().keySet().forEach(id -> out().printf("%s takes tasks again.%n", id));
     }
   }
 
-  abstract void run(WorkerCordons cordons);
+  abstract void run(WorkerCordons cordons, CopiesElsewhere copies);
 
   @Override
   public Integer call() throws IOException {
@@ -66,17 +71,29 @@ public abstract class CordonWorkersCommand extends CliSubcommand {
     }
     try (RpcTransport transport = new RpcTransport(ClusterSecrets.read(members.secrets()))) {
       Map<WorkerId, WorkerCordonApi> running = new TreeMap<>();
-      for (RegisteredWorker each :
-          named(new RemoteCatalog(transport, members.seeds()).topology())) {
+      var catalog = new RemoteCatalog(transport, members.seeds());
+      for (RegisteredWorker each : named(catalog.topology())) {
         if (each.state() == WorkerState.DEAD) {
           out().printf("%s is down.%n", each.id());
         } else {
           running.put(each.id(), new WorkerCordonRpc(transport, each.id(), each.spec().address()));
         }
       }
-      run(new WorkerCordons(running));
+      run(
+          new WorkerCordons(running),
+          new CopiesElsewhere(
+              catalog, List.copyOf(running.keySet()), other -> answers(transport, other)));
     }
     return OK;
+  }
+
+  private static boolean answers(RpcTransport transport, RegisteredWorker worker) {
+    try {
+      var _ = new WorkerCordonRpc(transport, worker.id(), worker.spec().address()).progress();
+      return true;
+    } catch (StowageException _) {
+      return false;
+    }
   }
 
   private List<RegisteredWorker> named(ClusterTopology topology) {

@@ -4,6 +4,7 @@ import com.google.common.collect.Streams;
 import io.stowage.model.schema.ObjectIds;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.View;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -48,14 +49,21 @@ record ViewResolver(Namespace names) {
   }
 
   /**
-   * A function follows the functions that it calls. It reads whichever table has the name, and
-   * follows the columns of the one that it knew.
+   * A function follows the functions that it calls, and the tables whose columns its body is bound
+   * to. Otherwise, and once such a table is dropped, it reads whichever has the name.
    */
   private View.Input resolveInFunction(View.Input bound, ObjectDefinition.InputIds ids) {
+    boolean followsTable =
+        !bound.columns().isEmpty()
+            && names.objects().clusterVersion().getAsInt()
+                >= SoftwareRelease.BOUND_FUNCTIONS_VERSION;
     return names
             .nameOfId(ids.object())
             .filter(
-                name -> name.equals(bound.relation()) || name.endsWith(ObjectNames.FUNCTION_MARK))
+                name ->
+                    followsTable
+                        || name.equals(bound.relation())
+                        || name.endsWith(ObjectNames.FUNCTION_MARK))
             .isPresent()
         ? resolve(bound, ids)
         : bound;

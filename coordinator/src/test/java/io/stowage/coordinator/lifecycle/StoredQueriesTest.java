@@ -17,4 +17,21 @@ class StoredQueriesTest extends InMemoryClusterTestBase {
         REFRESH MATERIALIZED VIEW latest""");
     assertThat(client.run("SELECT depot FROM latest WHERE parcel = 1")).isEqualTo("1000");
   }
+
+  @Test
+  void aBoundBodyFollowsItsTableThroughARenameAndAStringDoesNot() {
+    client.run(
+        """
+        CREATE TABLE rates AS SELECT 1 AS rate;
+        CREATE FUNCTION by_return() RETURNS int LANGUAGE sql RETURN (SELECT rate FROM rates);
+        CREATE FUNCTION by_atomic() RETURNS int LANGUAGE sql BEGIN ATOMIC SELECT rate FROM rates; END;
+        CREATE FUNCTION by_string() RETURNS int LANGUAGE sql AS 'SELECT rate FROM rates';
+        CREATE VIEW all_ways AS SELECT rate, by_return(), by_atomic(), by_string() FROM rates;
+        BEGIN; ALTER TABLE rates RENAME TO former_rates; CREATE TABLE rates AS SELECT 2 AS rate""");
+    assertThat(client.run("TABLE all_ways")).isEqualTo("1|1|1|2");
+    assertThat(client.run("COMMIT; TABLE all_ways")).isEqualTo("1|1|1|2");
+    assertThat(client.run("ALTER TABLE former_rates RENAME rate TO fee; TABLE all_ways"))
+        .isEqualTo("1|1|1|2");
+    assertThat(client.run("DROP TABLE former_rates CASCADE; SELECT by_return()")).isEqualTo("2");
+  }
 }

@@ -26,8 +26,8 @@ import java.util.stream.Stream;
  * @param version changes when the view is replaced; never reused
  * @param isFunction whether it is a function in SQL. Its text then starts at the function's name,
  *     and its fields are its parameters and results. Its inputs are only names, as in PostgreSQL:
- *     they follow no renames, except of the columns and functions in a body that is no string, and
- *     are read with the caller's rights.
+ *     they follow no renames, except in a body that is no string, and are read with the caller's
+ *     rights.
  * @param materialization present if it is the query of a materialized view, and so shares its name
  *     with the table of its rows
  */

@@ -130,6 +130,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which no COMMIT conflicts over what a function's body names. */
   public static final int LOOSE_FUNCTIONS_VERSION = 7;
 
+  /** The cluster version from which a function's bound body follows its tables' renames. */
+  public static final int BOUND_FUNCTIONS_VERSION = 9;
+
   /** The cluster version from which a receipt names its export before that is published. */
   public static final int RECORDED_EXPORTS_VERSION = 8;
 

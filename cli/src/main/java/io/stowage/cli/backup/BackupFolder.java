@@ -110,6 +110,7 @@ public final class BackupFolder {
         locations(catalog)
             .filter(each -> !each.readers().isEmpty() || !each.writers().isEmpty())
             .map(GrantedLocation::location)
+            .filter(each -> !each.url().startsWith(Location.POSTGRES_SCHEME))
             .filter(each -> overlap(withoutLinks(each), withoutLinks(location)))
             .findFirst();
     if (shared.isPresent()) {

@@ -4,7 +4,7 @@
 
   <groupId>io.stowage</groupId>
   <artifactId>stowage</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>Distributed batch SQL that reuses the partitioning and order its data already has.</description>
 

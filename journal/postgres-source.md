@@ -26,6 +26,22 @@ A later build took 6.8, 4.2 and 3.9 s for the pipe, and 2.0, 1.5 and 0.9 s for `
 
 A composite was first read as its text, like any type that we lack. But a row of NULLs is NULL and its text is not, so such a column is now refused unless the call asks for its text.
 
+## One moment
+A snapshot fixes rows. Names, partitions and files come from the newest catalog, and the holder's lock neither stops an ATTACH or a schema's RENAME, nor reaches the tables of functions, nor lasts if its connection is ended.
+
+| Option | Outcome |
+|---|---|
+| Read each partition by its own name | Not built. It needs rights to the partitions, and passes by the parent's policies. |
+| The coordinator checks before it publishes | Not built. Only a reader knows which tables its functions have read, and a query's rows leave before that. |
+| Each reader locks first and imports the snapshot then | Not built. It proves that the holder lived, and nothing about names or partitions. |
+| Each reader compares its own locks with the holder's, and with the snapshot's catalog | **Chosen** (`PostgresMomentCheck`). The check is a condition of the COPY itself, so no name is resolved twice, and it runs again at the end. |
+
+A plain table's reader leaves out partitions that came later, by `tableoid`, so that a source which attaches one every hour can still be loaded.
+The holder was REPEATABLE READ, in which only LOCK comes before the snapshot. Now it is READ COMMITTED and takes its locks by reading no rows, which reaches materialized views and needs only grants on columns.
+
+pgJDBC always sends the JVM's time zone, which hides the source's. The catalogs show a database's and a user's, but the server's only to a superuser, and `log_timezone` is a guess.
+So the coordinator's connections take that parameter out of the startup message (`ZonelessStartupSockets`), and the readers are told what the source answered.
+
 ## REPEATABLE READ
 | Option | Outcome |
 |---|---|

@@ -219,6 +219,18 @@ final class PostgresSourceTest {
   }
 
   @Test
+  void aViewThatCallsFunctionsIsReadToItsEndEvenBelowALimit() throws SQLException {
+    there(
+        """
+        CREATE FUNCTION inverse(int) RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN 1 / $1; END';
+        CREATE VIEW late AS SELECT i, inverse(i - 200000) FROM generate_series(1, 200000) i""");
+    assertThatThrownBy(() -> CLUSTER.rows("SELECT * FROM read_postgres('ops', 'late') LIMIT 1"))
+        .hasMessageContaining("division by zero");
+    assertThat(CLUSTER.rows("SELECT i FROM read_postgres('ops', 'late') LIMIT 1"))
+        .containsExactly("1");
+  }
+
+  @Test
   void thePasswordIsNotShownAndTheLocationNeedsAGrant() throws SQLException {
     assertThatThrownBy(
             () -> CLUSTER.execute("CREATE LOCATION bad 'postgresql://u:TOPSECRET@127.0.0.1/d'"))

@@ -6,11 +6,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.external.CsvReadOptions;
 import io.stowage.model.external.ExternalColumn;
 import io.stowage.model.external.ExternalFile;
-import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
+import io.stowage.model.external.TextConventions;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
@@ -18,6 +18,7 @@ import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.SqlTimeZone;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,6 +44,7 @@ final class PostgresExternalTable implements ExternalTable {
 
   private final PostgresSnapshot snapshot;
   private final PostgresRelation relation;
+  private final SqlTimeZone zone = SqlTimeZone.current();
   private final int parts;
   private final Table table;
 
@@ -124,10 +126,13 @@ final class PostgresExternalTable implements ExternalTable {
   public ExternalSource source() {
     return new ExternalSource(
         location(),
-        new ExternalFileFormat.PostgresRows(CancellableIo.call(snapshot::name)),
+        CancellableIo.call(() -> snapshot.rowsOf(relation)),
         table.fields().stream()
             .map(field -> new ExternalColumn(field.name(), field.type()))
-            .toList());
+            .toList(),
+        List.of(),
+        new TextConventions(Map.of(), "", zone.name()),
+        false);
   }
 
   @Override
@@ -166,6 +171,7 @@ final class PostgresExternalTable implements ExternalTable {
         .mapToObj(
             part -> {
               List<String> conditions = new ArrayList<>(pushed);
+              conditions.add(PostgresMomentCheck.inSnapshotsPartitions(relation));
               if (part > 0) {
                 conditions.add("ctid >= '(%d,0)'".formatted(relation.pages() * part / parts));
               }
@@ -173,9 +179,7 @@ final class PostgresExternalTable implements ExternalTable {
                 conditions.add("ctid < '(%d,0)'".formatted(relation.pages() * (part + 1) / parts));
               }
               String rows =
-                  "FROM "
-                      + relation.name()
-                      + (conditions.isEmpty() ? "" : " WHERE " + String.join(" AND ", conditions));
+                  "FROM %s WHERE %s".formatted(relation.name(), String.join(" AND ", conditions));
               return new ExternalFile(
                   new StoredObject(
                       location().url() + "/" + relation.name(),

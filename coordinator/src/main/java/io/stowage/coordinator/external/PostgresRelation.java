@@ -3,6 +3,7 @@ package io.stowage.coordinator.external;
 import com.google.common.base.CharMatcher;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.lexer.TypeNameParser;
@@ -20,7 +21,7 @@ import java.util.Set;
  * A table or a view of a PostgreSQL database, as its catalogs describe it.
  *
  * @param name with its schema, and quoted
- * @param kind its {@code relkind}
+ * @param isPlain whether reading it reads only its own partitions, and we may ask for their OIDs
  * @param comparable the fields whose values compare there as they do here
  * @param composite the names of the fields whose values are rows
  * @param bytes of all its partitions
@@ -28,22 +29,27 @@ import java.util.Set;
  * @param rows the database's estimate, or 0
  */
 record PostgresRelation(
+    long oid,
     String name,
-    String kind,
+    boolean isPlain,
     List<Field> fields,
     Set<Field> comparable,
     Set<String> composite,
     long bytes,
     long pages,
     long rows) {
-  /** Before PostgreSQL 14, each range of pages would scan the whole table. */
+  /**
+   * Before PostgreSQL 14, each range of pages would scan the whole table. Grants on columns do not
+   * cover {@code ctid}, and a policy's functions may give each reader another answer.
+   */
   private static final String RELATION =
       """
       WITH RECURSIVE tree (oid) AS (
-        SELECT ?::pg_catalog.regclass::pg_catalog.oid
+        SELECT ?::pg_catalog.oid
         UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = tree.oid)
-      SELECT max(pg_catalog.format('%I.%I', nspname, relname)) FILTER (WHERE c.oid = ?::pg_catalog.regclass),
-             max(relkind::text) FILTER (WHERE c.oid = ?::pg_catalog.regclass),
+      SELECT max(pg_catalog.format('%I.%I', nspname, relname)) FILTER (WHERE c.oid = ?::pg_catalog.oid),
+             bool_and(relkind IN ('r', 'p', 'm') AND NOT pg_catalog.row_security_active(c.oid)
+                      AND pg_catalog.has_table_privilege(c.oid, 'SELECT')) FILTER (WHERE c.oid = ?::pg_catalog.oid),
              coalesce(sum(pg_catalog.pg_relation_size(c.oid)), 0),
              CASE WHEN bool_and(relkind IN ('r', 'p', 'm')) AND current_setting('server_version_num')::int >= 140000
                   THEN max(pg_catalog.pg_relation_size(c.oid)) / current_setting('block_size')::int ELSE 0 END,
@@ -60,15 +66,16 @@ record PostgresRelation(
         SELECT CASE WHEN typtype = 'c' THEN 'record' WHEN oid < 16384 THEN pg_catalog.format_type(oid, typmod) ELSE '' END
         FROM base JOIN pg_catalog.pg_type USING (oid) WHERE typtype <> 'd')
       FROM pg_catalog.pg_attribute
-      WHERE attrelid = ?::pg_catalog.regclass AND attnum > 0 AND NOT attisdropped ORDER BY attnum""";
+      WHERE attrelid = ?::pg_catalog.oid AND attnum > 0 AND NOT attisdropped ORDER BY attnum""";
 
   static PostgresRelation describe(Connection connection, String table) throws SQLException {
     List<Field> fields = new ArrayList<>();
     Set<Field> comparable = new HashSet<>();
     Set<String> composite = new HashSet<>();
-    try (PreparedStatement columns = prepare(connection, COLUMNS, table);
+    long oid = oidOf(connection, table);
+    try (PreparedStatement columns = prepare(connection, COLUMNS, oid);
         ResultSet column = columns.executeQuery();
-        PreparedStatement relations = prepare(connection, RELATION, table);
+        PreparedStatement relations = prepare(connection, RELATION, oid);
         ResultSet relation = relations.executeQuery()) {
       while (column.next()) {
         Optional<DataType> type = typeNamed(column.getString(2));
@@ -79,25 +86,41 @@ record PostgresRelation(
         type.ifPresent(_ -> comparable.add(fields.getLast()));
       }
       relation.next();
+      if (relation.getString(1) == null) {
+        throw new SQLException(table + " has just been dropped; send the job again", "55000");
+      }
+      boolean isPlain = relation.getBoolean(2);
       return new PostgresRelation(
+          oid,
           relation.getString(1),
-          relation.getString(2),
+          isPlain,
           fields,
           comparable,
           composite,
           relation.getLong(3),
-          relation.getLong(4),
+          isPlain ? relation.getLong(4) : 0,
           relation.getLong(5));
     }
   }
 
-  private static PreparedStatement prepare(Connection connection, String query, String table)
+  private static PreparedStatement prepare(Connection connection, String query, long oid)
       throws SQLException {
     PreparedStatement statement = connection.prepareStatement(query);
     for (int parameter = CharMatcher.is('?').countIn(query); parameter > 0; parameter--) {
-      statement.setString(parameter, table);
+      statement.setLong(parameter, oid);
     }
     return statement;
+  }
+
+  private static long oidOf(Connection connection, String table) throws SQLException {
+    try (PreparedStatement statement =
+        connection.prepareStatement("SELECT ?::pg_catalog.regclass::pg_catalog.oid")) {
+      statement.setString(1, table);
+      try (ResultSet found = statement.executeQuery()) {
+        found.next();
+        return found.getLong(1);
+      }
+    }
   }
 
   /** Empty for a type that we lack, whose values are read as their text. */
@@ -111,8 +134,20 @@ record PostgresRelation(
     }
   }
 
-  /** LOCK takes no materialized views or foreign tables. */
-  boolean isLockable() {
-    return kind.matches("[rpv]");
+  /** Whether the tasks that were planned for another can read this one. */
+  boolean isReadLike(PostgresRelation planned) {
+    return oid == planned.oid && isPlain == planned.isPlain && fields.equals(planned.fields);
+  }
+
+  /** The names of the columns that hold a TIMESTAMPTZ, or an array of them. */
+  List<String> instants() {
+    return fields.stream()
+        .filter(
+            field ->
+                (field.type() instanceof ArrayType(DataType element) ? element : field.type())
+                        .kind()
+                    == DataType.Kind.TIMESTAMPTZ)
+        .map(Field::name)
+        .toList();
   }
 }

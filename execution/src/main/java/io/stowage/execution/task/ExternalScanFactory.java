@@ -8,6 +8,7 @@ import io.stowage.execution.task.ExternalScanOperator.PreparedPredicates;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.external.ExternalFile;
+import io.stowage.model.external.ExternalFileFormat;
 import io.stowage.model.external.ExternalSplit;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
@@ -48,7 +49,7 @@ final class ExternalScanFactory {
       Scan scan,
       TaskInput.External input,
       List<PushdownPredicate> runtimeFilters) {
-    if (!reliesOnClaims(node)) {
+    if (!reliesOnClaims(node, input)) {
       return scans(context, scan, input, runtimeFilters);
     }
     // A run-time filter knows only this task's keys, and so would hide the rows that have strayed.
@@ -91,15 +92,17 @@ final class ExternalScanFactory {
   void verifyUnreadRows(TaskContext context, NumberedPlanNode node) {
     if (task.sources().get(node.number()) instanceof TaskInput.External input
         && node.plan().operator() instanceof TableScan scan
-        && reliesOnClaims(node)) {
+        && reliesOnClaims(node, input)) {
       verified(context, node, scan.scan(), input).forEach(FileClaimVerifier::verifyRest);
     }
     node.inputs().forEach(input -> verifyUnreadRows(context, input));
   }
 
-  private static boolean reliesOnClaims(NumberedPlanNode node) {
+  private static boolean reliesOnClaims(NumberedPlanNode node, TaskInput.External input) {
     return node.plan().distribution() instanceof Distribution.Partitioned
-        || !node.order().isEmpty();
+        || !node.order().isEmpty()
+        || (input.source().format() instanceof ExternalFileFormat.PostgresRows rows
+            && rows.callsFunctions());
   }
 
   /** Rows that fail the scan's own filter are not checked, since they matter to no task. */

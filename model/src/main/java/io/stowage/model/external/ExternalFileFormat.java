@@ -1,5 +1,7 @@
 package io.stowage.model.external;
 
+import java.util.List;
+
 /** The format of external files. CSV is read by {@link CsvReadOptions}. */
 public sealed interface ExternalFileFormat
     permits ExternalFileFormat.Parquet,
@@ -19,8 +21,15 @@ public sealed interface ExternalFileFormat
    * rows.
    *
    * @param snapshot the name under which a transaction there has exported its snapshot
+   * @param settings the statements that give a transaction the source's own conventions
+   * @param check a condition that fails if its transaction has read anything but that snapshot
+   * @param callsFunctions whether any row may lead to further tables, so that the rows are proven
+   *     right only once all have been read
+   * @param instants the columns that hold a TIMESTAMPTZ there, or an array of them
    */
-  record PostgresRows(String snapshot) implements ExternalFileFormat {}
+  record PostgresRows(
+      String snapshot, String settings, String check, boolean callsFunctions, List<String> instants)
+      implements ExternalFileFormat {}
 
   record Parquet() implements ExternalFileFormat {}
 

@@ -100,7 +100,14 @@ final class ExternalMessageCodec {
         .putAllOptions(source.location().options());
     switch (source.format()) {
       case ExternalFileFormat.JsonLines _ -> message.setJsonLines(true);
-      case ExternalFileFormat.PostgresRows rows -> message.setPostgresSnapshot(rows.snapshot());
+      case ExternalFileFormat.PostgresRows rows ->
+          message
+              .getPostgresRowsBuilder()
+              .setSnapshot(rows.snapshot())
+              .setSettings(rows.settings())
+              .setCheck(rows.check())
+              .setCallsFunctions(rows.callsFunctions())
+              .addAllInstants(rows.instants());
       case ExternalFileFormat.Parquet _ -> message.setParquet(true);
       case CsvReadOptions csv -> message.getCsvReadOptionsBuilder().putAllGiven(csv.given());
       case ExternalFileFormat.Csv csv ->
@@ -118,6 +125,7 @@ final class ExternalMessageCodec {
   private static ExternalSource decode(ExternalProto.ExternalSource message) {
     ExternalProto.Location location = message.getLocation();
     ExternalProto.ExternalSource.Csv csv = message.getCsv();
+    ExternalProto.ExternalSource.PostgresRows rows = message.getPostgresRows();
     Map<String, ValueConvention> conventions = new HashMap<>();
     message
         .getConventionsMap()
@@ -126,8 +134,13 @@ final class ExternalMessageCodec {
         new Location(location.getName(), location.getUrl(), location.getOptionsMap()),
         switch (message.getFormatCase()) {
           case JSON_LINES -> ExternalFileFormat.JSON_LINES;
-          case POSTGRES_SNAPSHOT ->
-              new ExternalFileFormat.PostgresRows(message.getPostgresSnapshot());
+          case POSTGRES_ROWS ->
+              new ExternalFileFormat.PostgresRows(
+                  rows.getSnapshot(),
+                  rows.getSettings(),
+                  rows.getCheck(),
+                  rows.getCallsFunctions(),
+                  rows.getInstantsList());
           case PARQUET -> ExternalFileFormat.PARQUET;
           case CSV_READ_OPTIONS -> new CsvReadOptions(message.getCsvReadOptions().getGivenMap());
           case CSV ->

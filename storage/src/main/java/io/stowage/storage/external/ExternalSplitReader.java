@@ -113,8 +113,7 @@ public final class ExternalSplitReader implements AutoCloseable {
     var converter = new StoredValueConverter(source.conventions().zone());
     String url = split.file().object().url();
     if (source.format() instanceof ExternalFileFormat.PostgresRows rows) {
-      var reader =
-          new PostgresRowReader(source.location(), rows.snapshot(), split.file().object(), columns);
+      var reader = new PostgresRowReader(source, rows, split.file().object(), columns);
       return new ExternalSplitReader(
           url, Optional.empty(), reader, columns, constants, deleted, converter);
     }

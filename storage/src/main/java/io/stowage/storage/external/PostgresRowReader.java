@@ -2,83 +2,80 @@ package io.stowage.storage.external;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.external.ExternalColumn;
-import io.stowage.model.external.Location;
+import io.stowage.model.external.ExternalFileFormat;
+import io.stowage.model.external.ExternalSource;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.type.ArrayType;
 import io.stowage.model.type.DataType;
-import java.io.InputStream;
-import java.nio.ByteBuffer;
-import java.sql.Connection;
-import java.sql.SQLException;
-import java.sql.Statement;
+import io.stowage.model.type.SqlTimeZone;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import org.postgresql.PGConnection;
-import org.postgresql.copy.CopyOut;
 
-/**
- * Reads some rows of a PostgreSQL table in an exported snapshot, by a COPY in text. The rows end
- * only where the server says that the COPY is complete.
- */
+/** Reads some rows of a PostgreSQL table, by parsing the text of a COPY in the session's zone. */
 final class PostgresRowReader implements FileColumnReader {
   private static final long BUFFER_BYTES = 4 << 20;
 
-  private final Location database;
-  private final List<ExternalColumn> columns;
-  private final Connection connection;
+  /** Their parsers would ignore an instant's offset. */
+  private static final Set<DataType.Kind> WITHOUT_ZONE =
+      EnumSet.of(DataType.Kind.DATE, DataType.Kind.TIME, DataType.Kind.TIMESTAMP);
+
+  private final List<Field> fields;
+  private final SqlTimeZone zone;
   private final DelimitedTextReader rows;
   private long position;
   private long nextPosition;
 
   PostgresRowReader(
-      Location database, String snapshot, StoredObject part, List<ExternalColumn> columns) {
-    this.database = database;
-    this.columns = columns;
-    List<Field> fields =
+      ExternalSource source,
+      ExternalFileFormat.PostgresRows moment,
+      StoredObject part,
+      List<ExternalColumn> columns) {
+    zone = source.conventions().zone();
+    fields =
         columns.isEmpty()
             ? List.of(new Field("row", DataType.TEXT))
-            : columns.stream().map(ExternalColumn::field).toList();
+            : columns.stream().map(column -> parsedAs(column, moment.instants())).toList();
     String list =
         columns.isEmpty()
             ? "NULL"
             : fields.stream()
                 .map(field -> SqlIdentifiers.quote(field.name()))
                 .collect(Collectors.joining(", "));
-    try {
-      connection = PostgresConnections.open(database);
-    } catch (SQLException e) {
-      throw PostgresConnections.errorOf(database, e);
+    rows =
+        DelimitedTextReader.of(
+            part.url(),
+            new PostgresCopyStream(
+                source.location(), moment, "SELECT %s %s".formatted(list, part.version())),
+            new TextFileDialect.Escaped('\t', "\\N", false),
+            fields);
+  }
+
+  private static Field parsedAs(ExternalColumn column, List<String> instants) {
+    if (!instants.contains(column.name())
+        || !WITHOUT_ZONE.contains(StoredValueConverter.scalarOf(column.type()).kind())) {
+      return column.field();
     }
-    try (Statement statement = connection.createStatement()) {
-      statement.execute("SET TRANSACTION SNAPSHOT " + SqlIdentifiers.literal(snapshot));
-      CopyOut copy =
-          connection
-              .unwrap(PGConnection.class)
-              .getCopyAPI()
-              .copyOut("COPY (SELECT %s %s) TO STDOUT".formatted(list, part.version()));
-      rows =
-          DelimitedTextReader.of(
-              part.url(),
-              new CopiedBytes(copy),
-              new TextFileDialect.Escaped('\t', "\\N", false),
-              fields);
-    } catch (SQLException e) {
-      PostgresConnections.close(connection);
-      throw PostgresConnections.errorOf(database, e);
-    }
+    return new Field(
+        column.name(),
+        column.type() instanceof ArrayType
+            ? new ArrayType(DataType.TIMESTAMPTZ)
+            : DataType.TIMESTAMPTZ);
   }
 
   @Override
   public Optional<DataType> typeOf(int wanted) {
-    return Optional.of(columns.get(wanted).type());
+    return Optional.of(fields.get(wanted).type());
   }
 
   @Override
   public @Nullable Batch next() {
-    Batch batch = rows.next();
+    Batch batch = zone.apply(() -> Optional.ofNullable(rows.next())).orElse(null);
     position = nextPosition;
     nextPosition += batch == null ? 0 : batch.rows();
     return batch;
@@ -96,46 +93,6 @@ final class PostgresRowReader implements FileColumnReader {
 
   @Override
   public void close() {
-    PostgresConnections.close(connection);
     rows.close();
-  }
-
-  private final class CopiedBytes extends InputStream {
-    private final CopyOut copy;
-    private boolean hasEnded;
-    private ByteBuffer row = ByteBuffer.allocate(0);
-
-    CopiedBytes(CopyOut copy) {
-      this.copy = copy;
-    }
-
-    @Override
-    public int read() {
-      return fill() ? Byte.toUnsignedInt(row.get()) : -1;
-    }
-
-    @Override
-    public int read(byte[] into, int offset, int length) {
-      int done = 0;
-      while (done < length && fill()) {
-        int count = Math.min(length - done, row.remaining());
-        row.get(into, offset + done, count);
-        done += count;
-      }
-      return done == 0 && length > 0 ? -1 : done;
-    }
-
-    private boolean fill() {
-      try {
-        while (!row.hasRemaining() && !hasEnded) {
-          byte[] next = copy.readFromCopy();
-          hasEnded = next == null;
-          row = next == null ? row : ByteBuffer.wrap(next);
-        }
-        return row.hasRemaining();
-      } catch (SQLException e) {
-        throw PostgresConnections.errorOf(database, e);
-      }
-    }
   }
 }

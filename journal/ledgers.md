@@ -14,7 +14,7 @@ After a third file had reached a folder in MinIO, the same night was stale, and 
 | Private jobs of one transaction, with the ledger as a table | **Chosen.** Its key makes racing loaders conflict, and DELETE loads a file again. |
 
 The steps are one write to the transaction (`LedgerLoad`), so a job key stands for the COPY's text, and a repeat does not depend on what the folder has by then.
-The ledger is written first, so a loser finds out before it reads any rows. The rows come from just the listed versions, and that step's record is abridged, since another coordinator that ran its text would read every file.
+The ledger was written first, so that a loser found out before it read any rows, but then a bad file left a write that no savepoint could undo. So it is written last. The rows come from just the listed versions, and that step's record is abridged, since another coordinator that ran its text would read every file.
 The ledger was first created by the search path. Since each user has a schema, two accounts then got a ledger each, and loaded every file twice. So it lies beside its table.
 ON CONFLICT is used for the ledger because it refuses a table without the key, to which two transactions could both append.
 

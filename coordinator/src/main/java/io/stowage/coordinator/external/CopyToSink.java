@@ -15,6 +15,7 @@ import io.stowage.model.type.ScaleRange;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.storage.external.ExternalFileWriter;
 import io.stowage.storage.external.FolderMarkers;
+import io.stowage.storage.external.FolderPartitionWriter;
 import io.stowage.storage.objectstore.ConcurrentFileActions;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
@@ -186,9 +187,10 @@ public final class CopyToSink implements ExternalSink {
     return files.stream().mapToLong(WrittenObject::rows).sum();
   }
 
-  /** A reader needs a file to learn the columns from. */
+  /** A reader needs a file to learn the columns from, at the depth of other COPYs' partitions. */
   private List<WrittenObject> emptyFile() {
-    try (var writer = new ExternalFileWriter(outputOf(0), ExternalFileWriter.CsvEncoder.NONE)) {
+    ExternalOutput output = FolderPartitionWriter.outputOfNulls(outputOf(0));
+    try (var writer = new ExternalFileWriter(output, ExternalFileWriter.CsvEncoder.NONE)) {
       writer.write(Batch.allNull(target.columns().stream().map(ExternalColumn::type).toList(), 0));
       return writer.finish();
     }

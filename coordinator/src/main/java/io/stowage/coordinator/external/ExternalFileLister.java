@@ -7,7 +7,7 @@ import io.stowage.model.external.Location;
 import io.stowage.model.external.StoredObject;
 import io.stowage.model.limit.ListingLimit;
 import io.stowage.storage.external.FolderMarkers;
-import io.stowage.storage.objectstore.ConcurrentFileActions;
+import io.stowage.storage.objectstore.ListingObserver;
 import io.stowage.storage.objectstore.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +19,6 @@ import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -40,6 +39,12 @@ final class ExternalFileLister {
   private static final Pattern UNDERSCORED_DATA =
       Pattern.compile("(?is)_.*" + DuplicateFileCheck.DATA_ENDING);
 
+  /** What WinSCP, browsers, Hadoop and others add to a name until its file is whole. */
+  private static final Pattern UNFINISHED_UPLOAD =
+      Pattern.compile(
+          "(?is).*%s(\\.(?:tmp|part|partial|filepart|crdownload|_COPYING_))"
+              .formatted(DuplicateFileCheck.DATA_ENDING));
+
   /** A file, and the listing that found it. */
   private record Listed(ExternalFileLister by, StoredObject file) {}
 
@@ -54,6 +59,7 @@ final class ExternalFileLister {
   private final ListingLimit limit;
   private final PinnedFiles pinned;
   private final List<String> passedOver = new ArrayList<>();
+  private final ListedLinks links = new ListedLinks();
   private long seen;
 
   /** Empty if the URL is that of one file. */
@@ -86,18 +92,20 @@ final class ExternalFileLister {
     int globFrom = location.url().length();
     ListingLimit limit = new ListingLimit(nanos, ADVICE);
     List<String> unlisted = urls.stream().distinct().filter(url -> !pinned.has(url)).toList();
-    ForeignFolderCheck foreign = lookAbove(store, unlisted, globFrom);
+    ForeignFolderCheck foreign = EnclosingFolders.lookAbove(store, unlisted, globFrom);
     List<Listed> listed =
         FolderMarkers.listWhole(
             () -> listOnce(store, unlisted, globFrom, foreign, limit, pinned),
             each -> each.file().url(),
-            folders -> requireComplete(store, folders));
-    requireNoLogAbove(store, urls, globFrom);
+            folders -> EnclosingFolders.requireComplete(store, folders));
+    EnclosingFolders.requireNoLogAbove(store, urls, globFrom);
     listed.stream()
         .map(Listed::by)
         .distinct()
         .forEach(
             each -> {
+              EnclosingFolders.requirePlainTargets(
+                  store, each.links.targetsOf(each.found.keySet()), globFrom);
               pinned.add(each.url, each.scope, each.found.values());
               pinned.notePassedOver(each.passedOver);
             });
@@ -114,10 +122,7 @@ final class ExternalFileLister {
       Location location, String url, PinnedFiles pinned, LongSupplier nanos) {
     try {
       return CancellableIo.call(() -> list(location, List.of(url), pinned, nanos));
-    } catch (StowageException e) {
-      if (e.state() != SqlState.UNDEFINED_FILE) {
-        throw e;
-      }
+    } catch (NoFilesException _) {
       return List.of();
     }
   }
@@ -129,7 +134,8 @@ final class ExternalFileLister {
       Location location, String url, List<String> folders, PinnedFiles pinned, LongSupplier nanos) {
     ObjectStore store = ObjectStore.of(location);
     ListingLimit limit = new ListingLimit(nanos, ADVICE);
-    ForeignFolderCheck foreign = lookAbove(store, List.of(url + "/"), location.url().length());
+    ForeignFolderCheck foreign =
+        EnclosingFolders.lookAbove(store, List.of(url + "/"), location.url().length());
     List<ExternalFileLister> tries = new ArrayList<>();
     List<StoredObject> files =
         FolderMarkers.listWhole(
@@ -139,67 +145,9 @@ final class ExternalFileLister {
               return List.copyOf(tries.getLast().found.values());
             },
             StoredObject::url,
-            written -> requireComplete(store, written));
-    requireNoLogAbove(store, List.of(url), location.url().length());
+            written -> EnclosingFolders.requireComplete(store, written));
+    EnclosingFolders.requireNoLogAbove(store, List.of(url), location.url().length());
     return pinned.agree(url, tries.getLast().scope, files);
-  }
-
-  private static ForeignFolderCheck lookAbove(ObjectStore store, List<String> urls, int globFrom) {
-    ForeignFolderCheck check = new ForeignFolderCheck();
-    List<String> folders = foldersAbove(store, urls, globFrom).toList();
-    try {
-      check.lookInto(store, folders);
-    } catch (StowageException e) {
-      // The user has named none of the paths that were looked at.
-      throw e.state() == SqlState.IO_ERROR
-          ? new StowageException(
-              e.state(), "could not read %s: %s".formatted(urls.getFirst(), e.getMessage()), e)
-          : e;
-    }
-    return check;
-  }
-
-  private static void requireNoLogAbove(ObjectStore store, List<String> urls, int globFrom) {
-    ConcurrentFileActions.forEach(
-        foldersAbove(store, urls, globFrom)
-            .flatMap(
-                folder -> FolderMarkers.TABLE_LOGS.keySet().stream().map(log -> folder + "/" + log))
-            .toList(),
-        log -> {
-          if (store.isFolder(log)) {
-            throw refusalFor(log);
-          }
-        });
-  }
-
-  private static void requireComplete(ObjectStore store, List<String> folders) {
-    ConcurrentFileActions.forEach(
-        folders,
-        folder -> {
-          if (store.find(folder + "/" + FolderMarkers.INCOMPLETE).isPresent()) {
-            throw FolderMarkers.refusal(folder, FolderMarkers.INCOMPLETE);
-          }
-        });
-  }
-
-  /** The folders within the location whose markers the listings of some URLs do not see. */
-  private static Stream<String> foldersAbove(ObjectStore store, List<String> urls, int globFrom) {
-    return urls.stream().flatMap(url -> foldersAbove(store, url, globFrom)).distinct();
-  }
-
-  private static Stream<String> foldersAbove(ObjectStore store, String url, int globFrom) {
-    Matcher wildcard = FileGlob.WILDCARD.matcher(url);
-    String fixed =
-        wildcard.find(endOfLiteralFolders(store, url, globFrom))
-            ? url.substring(0, wildcard.start())
-            : url;
-    return IntStream.range(globFrom, fixed.length())
-        .filter(at -> fixed.charAt(at) == '/')
-        .mapToObj(at -> fixed.substring(0, at));
-  }
-
-  private static StowageException refusalFor(String marker) {
-    return FolderMarkers.refusal(ExternalUrls.folderOf(marker), ExternalUrls.nameOf(marker));
   }
 
   private static List<Listed> listOnce(
@@ -215,7 +163,7 @@ final class ExternalFileLister {
           new ExternalFileLister(store, url, List.of(), foreign, limit, pinned);
       lister.list(globFrom);
       if (lister.found.isEmpty()) {
-        throw PinnedFiles.noFiles(url);
+        throw new NoFilesException(url);
       }
       lister.found.values().forEach(file -> files.add(new Listed(lister, file)));
       limit.check(url, files.size(), files.size());
@@ -226,7 +174,7 @@ final class ExternalFileLister {
   /** No character before {@code globFrom} is a wildcard, so a glob stays within its location. */
   private void list(int globFrom) {
     Matcher wildcard = FileGlob.WILDCARD.matcher(url);
-    boolean isGlob = wildcard.find(endOfLiteralFolders(store, url, globFrom));
+    boolean isGlob = wildcard.find(EnclosingFolders.endOfLiteralFolders(store, url, globFrom));
     store.findFile(url).filter(pinned::shows).ifPresent(file -> found.put(url, file));
     if (found.isEmpty()) {
       String folder =
@@ -234,17 +182,26 @@ final class ExternalFileLister {
       String prefix = isGlob ? url.substring(0, wildcard.start()) : folder;
       listMatches(
           folder, prefix, new FileGlob(isGlob ? url.substring(folder.length()) : "**"), isGlob);
+      if (!found.isEmpty()) {
+        String start = ExternalUrls.folderOf(folder);
+        links.startAt(start, store.realUrlOf(start));
+      }
+    } else {
+      links.startAt(url, store.realUrlOf(url));
     }
     foreignFolders.requireNoneOf(found.navigableKeySet());
     if (pinned.isRead()) {
+      links.removeRepeatsFrom(found.keySet());
       DuplicateFileCheck.requireNone(store, found);
+      if (scope.isPresent()) {
+        found.keySet().removeIf(this::isUploadToWaitFor);
+      }
     }
   }
 
   private void listMatches(String folder, String prefix, FileGlob glob, boolean isGlob) {
     Pattern names = glob.pattern();
     List<StoredObject> hidden = new ArrayList<>();
-    List<String> unfollowed = new ArrayList<>();
     store.list(
         within.isEmpty() || within.size() > MOST_FOLDERS_LISTED_APART
             ? List.of(prefix)
@@ -268,7 +225,7 @@ final class ExternalFileLister {
             found.put(file.url(), file);
           }
         },
-        unfollowed::add);
+        new Observer(folder, names, isGlob));
     if (!glob.pattern().pattern().equals(names.pattern())) {
       // A name has turned out to be literal.
       found.clear();
@@ -285,7 +242,7 @@ final class ExternalFileLister {
                   String path = file.url().substring(folder.length());
                   return matches(names, path, file)
                       && !isPassedOver(path, isGlob)
-                      && unfollowed.stream().noneMatch(link -> file.url().startsWith(link + "/"));
+                      && !links.isLeftOut(file.url());
                 }));
     if (!prefix.equals(folder)) {
       store.find(folder + FolderMarkers.INCOMPLETE).ifPresent(hidden::add);
@@ -293,17 +250,59 @@ final class ExternalFileLister {
     hidden.stream().map(StoredObject::url).distinct().forEach(this::requireNoFilesBeside);
   }
 
-  /** A folder that is really called {@code run[1]} is meant by that name. */
-  private static int endOfLiteralFolders(ObjectStore store, String url, int globFrom) {
-    int end = globFrom;
-    for (Matcher wildcard = FileGlob.WILDCARD.matcher(url); wildcard.find(end); ) {
-      int next = (url + "/").indexOf('/', wildcard.start());
-      if (url.substring(end, next).contains("*") || !store.isFolder(url.substring(0, next))) {
-        break;
-      }
-      end = next;
+  private final class Observer implements ListingObserver {
+    private final String folder;
+    private final Pattern names;
+    private final boolean isGlob;
+
+    Observer(String folder, Pattern names, boolean isGlob) {
+      this.folder = folder;
+      this.names = names;
+      this.isGlob = isGlob;
     }
-    return end;
+
+    @Override
+    public void followed(String link, String realUrl) {
+      links.follow(link, realUrl);
+    }
+
+    @Override
+    public void unfollowed(String link) {
+      links.leaveOut(link);
+    }
+
+    @Override
+    public void unnamed(String garbled, boolean isFolder) {
+      String path = garbled.substring(folder.length());
+      boolean mayMatchBelow =
+          isFolder && isGlob && url.substring(folder.length()).matches("(?s).*(/|\\*\\*).*");
+      if (!isPassedOver(path, isGlob) && (mayMatchBelow || names.matcher(path).matches())) {
+        throw new StowageException(
+            SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+            "the name of %s is not in UTF-8, or the nodes' locale is not; rename it"
+                .formatted(garbled));
+      }
+    }
+
+    @Override
+    public boolean allowsRemovals() {
+      return pinned.isWatched();
+    }
+  }
+
+  /** Only a folder that is watched can do without such a file, which it gets once it is whole. */
+  private boolean isUploadToWaitFor(String file) {
+    Matcher upload = UNFINISHED_UPLOAD.matcher(file);
+    if (!upload.matches() || url.endsWith(upload.group(1))) {
+      return false;
+    }
+    if (!pinned.isWatched()) {
+      throw new StowageException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s has the name of a file that is still being transferred; wait for it, or choose the files with a glob such as *.csv"
+              .formatted(file));
+    }
+    return true;
   }
 
   /** A glob such as {@code _*.csv} or {@code {early,_late}.csv} asks for the underscore. */
@@ -362,7 +361,7 @@ final class ExternalFileLister {
   private void requireNoFilesBeside(String marker) {
     String folder = ExternalUrls.folderOf(marker) + "/";
     if (!found.subMap(folder, folder + Character.MAX_VALUE).isEmpty()) {
-      throw refusalFor(marker);
+      throw EnclosingFolders.refusalFor(marker);
     }
   }
 }

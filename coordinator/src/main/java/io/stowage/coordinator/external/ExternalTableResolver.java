@@ -123,7 +123,7 @@ public final class ExternalTableResolver {
   /** The files that a call would read now, however long they take to list. There may be none. */
   public List<StoredObject> listFiles(ExternalTableName call) {
     return ExternalFileLister.listIfAny(
-        locationOf(call), urlsOf(call).getFirst(), new PinnedFiles(), ListingLimit.UNTIMED);
+        locationOf(call), urlsOf(call).getFirst(), PinnedFiles.watched(), ListingLimit.UNTIMED);
   }
 
   /** Has files only listed from now on, so a statement can be bound but not planned. */

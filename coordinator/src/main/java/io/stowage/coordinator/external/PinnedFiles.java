@@ -40,9 +40,15 @@ final class PinnedFiles {
 
   private final Set<String> hidden;
   private final boolean isRead;
+  private final boolean isWatched;
 
   /** {@code hidden} are the URLs of files that count as missing. */
   PinnedFiles(Set<String> hidden, boolean isRead) {
+    this(hidden, isRead, false);
+  }
+
+  private PinnedFiles(Set<String> hidden, boolean isRead, boolean isWatched) {
+    this.isWatched = isWatched;
     this.hidden = hidden;
     this.isRead = isRead;
   }
@@ -53,7 +59,17 @@ final class PinnedFiles {
 
   /** For files that may be copies of each other, since they are only listed. */
   static PinnedFiles neverRead() {
-    return new PinnedFiles(Set.of(), false);
+    return new PinnedFiles(Set.of(), false, true);
+  }
+
+  /** For the files of a ledger. */
+  static PinnedFiles watched() {
+    return new PinnedFiles(Set.of(), true, true);
+  }
+
+  /** Whether files are expected to come and go, and a later listing finds what this one misses. */
+  boolean isWatched() {
+    return isWatched;
   }
 
   boolean isRead() {
@@ -62,10 +78,6 @@ final class PinnedFiles {
 
   boolean shows(StoredObject file) {
     return !hidden.contains(file.url());
-  }
-
-  static StowageException noFiles(String url) {
-    return new StowageException(SqlState.UNDEFINED_FILE, url + " does not exist, or has no files");
   }
 
   /** For files that look like data, but were left out for their names. */
@@ -121,7 +133,7 @@ final class PinnedFiles {
             .orElseGet(() -> Stream.ofNullable(files.get(url)))
             .toList();
     if (agreed.isEmpty() && !mayBeEmpty) {
-      throw noFiles(url);
+      throw new NoFilesException(url);
     }
     // The files of a COPY must all come from one listing, or they may be half of it.
     List<StoredObject> parts =

@@ -23,9 +23,9 @@ import java.util.stream.Collectors;
 
 /**
  * Runs a COPY with a ledger, as private jobs of one transaction: it lists the files, reads the
- * ledger, and adds the new files to the ledger and their rows to the table. The rows are read from
- * just the versions that are recorded. Two loads that find the same file new conflict in the
- * ledger's key, so only one is published.
+ * ledger, and adds the new files' rows to the table and their names to the ledger. The rows are
+ * read from just the versions that are recorded. Two loads that find the same file new conflict in
+ * the ledger's key, so only one is published.
  */
 record LedgerLoad(
     TransactionWorkspace workspace,
@@ -36,25 +36,32 @@ record LedgerLoad(
 
   StatementReply run() {
     List<StoredObject> listed = outcomes.listFiles(scope(), copy);
-    List<StoredObject> fresh = withoutLoaded(listed);
-    if (fresh.isEmpty()) {
-      // The commit records the transaction's key, and needs a workspace for that.
-      workspace.slot().open();
-      return new StatementReply.Done(CommandTag.of(copy, 0));
+    boolean hasLedger =
+        outcomes.findTable(scope().scope(), copy.ledger().orElseThrow()).isPresent();
+    List<StoredObject> fresh = hasLedger ? withoutLoaded(listed) : listed;
+    // The rows come first, so that a bad file leaves no write for a savepoint to undo.
+    StatementReply reply =
+        fresh.isEmpty()
+            ? new StatementReply.Done(CommandTag.of(copy, 0))
+            : workspace.write(request.with(request.jobSettings(), copy.ofOnly(fresh)));
+    if (!hasLedger) {
+      createLedger();
     }
     Lists.partition(fresh, FILES_PER_INSERT).forEach(this::record);
-    return workspace.write(request.with(request.jobSettings(), copy.ofOnly(fresh)));
+    // The commit records the transaction's key, and needs a workspace for that.
+    workspace.slot().open();
+    return reply;
   }
 
-  /** It creates the ledger if there is none. */
+  private void createLedger() {
+    var _ =
+        workspace.write(
+            step(
+                "CREATE TABLE IF NOT EXISTS %s (url TEXT PRIMARY KEY, size BIGINT NOT NULL, version TEXT NOT NULL, loaded_at TIMESTAMPTZ NOT NULL DEFAULT now())"
+                    .formatted(ledger())));
+  }
+
   private List<StoredObject> withoutLoaded(List<StoredObject> listed) {
-    if (outcomes.findTable(scope().scope(), copy.ledger().orElseThrow()).isEmpty()) {
-      var _ =
-          workspace.write(
-              step(
-                  "CREATE TABLE IF NOT EXISTS %s (url TEXT PRIMARY KEY, size BIGINT NOT NULL, version TEXT NOT NULL, loaded_at TIMESTAMPTZ NOT NULL DEFAULT now())"
-                      .formatted(ledger())));
-    }
     NavigableMap<Value, StoredObject> fresh = new TreeMap<>(Value::compare);
     listed.forEach(file -> fresh.put(new Value.Text(file.url()), file));
     if (fresh.isEmpty()) {

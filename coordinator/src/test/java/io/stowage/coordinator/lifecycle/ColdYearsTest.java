@@ -60,6 +60,20 @@ class ColdYearsTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aPeriodWithoutRowsCanBeReadAloneAndBesideOthers() {
+    for (String format : List.of("parquet", "csv")) {
+      String copy =
+          "COPY (SELECT * FROM scans WHERE id %%s) TO '@/%s/%%s' (FORMAT %s, PARTITION_BY (day, depot))"
+              .formatted(format, format.equals("csv") ? "csv, HEADER" : format);
+      String count = "SELECT count(day) FROM read_%1$s('@/%1$s')".formatted(format);
+      run(copy.formatted("IS NULL", "a"));
+      assertThat(run(count)).isEqualTo("0");
+      run(copy.formatted("= 2", "b"));
+      assertThat(run(count + " WHERE day > DATE '2000-01-01'")).isEqualTo("1");
+    }
+  }
+
+  @Test
   void overwritingReplacesAllFoldersButNotThoseOfOtherCopies() throws IOException {
     run(EXPORT);
     run(

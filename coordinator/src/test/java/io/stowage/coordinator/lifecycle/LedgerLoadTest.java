@@ -42,6 +42,16 @@ class LedgerLoadTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aFileThatIsStillBeingUploadedWaitsForItsName() throws IOException {
+    write("in/a.csv.filepart", "k,note\n1,a\n2,");
+    assertThat(load()).isEqualTo("COPY 0");
+    write("in/b.csv", "k,note\n3,c\n");
+    assertThat(load()).isEqualTo("COPY 1");
+    assertThat(error("SELECT * FROM read_csv('@/in')")).startsWith("55000").contains("filepart");
+    assertThat(run("SELECT count(*) FROM read_csv('@/in/*.filepart')")).isEqualTo("2");
+  }
+
+  @Test
   void aChangedFileIsAnErrorAndNothingIsLoaded() throws IOException {
     write("in/a.csv", "k,note\n1,a\n");
     assertThat(load()).isEqualTo("COPY 1");
@@ -59,8 +69,8 @@ class LedgerLoadTest extends ExternalFilesTestBase {
     assertThat(errorOf(LOAD)).startsWith("22001");
     run("BEGIN; SAVEPOINT s");
     assertThat(error(LOAD)).startsWith("22001");
-    assertThat(error("ROLLBACK TO s")).startsWith("0A000");
-    run("ROLLBACK");
+    run("ROLLBACK TO s; COMMIT");
+    assertThat(run("SELECT count(*) FROM t_files")).isEqualTo("0");
     write("in/a.csv", "k,note\n1,a\n");
     run("BEGIN; " + LOAD + "; ROLLBACK");
     assertThat(run("SELECT count(*) FROM t_files")).isEqualTo("0");

@@ -31,6 +31,16 @@ public final class FolderPartitionWriter implements ExternalRowWriter {
     this.columns = output.partitionColumns().stream().map(output.target().columns()::get).toList();
   }
 
+  /** The partition in which each of an output's partition columns is NULL, if it has any. */
+  public static ExternalOutput outputOfNulls(ExternalOutput output) {
+    List<String> folders =
+        output.partitionColumns().stream()
+            .map(output.target().columns()::get)
+            .map(column -> HivePartitionColumns.folderOf(column.field(), Value.NULL))
+            .toList();
+    return folders.isEmpty() ? output : output.inFolders(folders, 0);
+  }
+
   @Override
   public void write(Batch batch) {
     Batch keys = batch.project(positions);

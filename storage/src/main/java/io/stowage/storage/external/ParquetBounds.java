@@ -32,14 +32,18 @@ final class ParquetBounds {
     return stored.keyType().equals(read.keyType()) && read.equals(read.heldAs());
   }
 
-  static Optional<MinMaxStatistics> of(ColumnSchema column, @Nullable Statistics statistics) {
-    if (statistics == null
+  static Optional<MinMaxStatistics> of(
+      ColumnSchema column, @Nullable Statistics statistics, ParquetWriterTrust trust) {
+    boolean isByteDecimal =
+        column.logicalType() instanceof LogicalType.DecimalType && !holdsIntegers(column);
+    if (!(isByteDecimal ? trust.byteDecimalBounds() : trust.plainBounds())
+        || statistics == null
         || statistics.minValue() == null
         || statistics.maxValue() == null
         || (statistics.isMinMaxDeprecated() && !holdsIntegers(column))) {
       return Optional.empty();
     }
-    long nulls = Objects.requireNonNullElse(statistics.nullCount(), 1L) == 0 ? 0 : 1;
+    long nulls = trust.nullCounts() && Objects.equals(statistics.nullCount(), 0L) ? 0 : 1;
     try {
       return valueOf(column, statistics.minValue())
           .flatMap(

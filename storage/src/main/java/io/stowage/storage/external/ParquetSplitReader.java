@@ -44,6 +44,7 @@ final class ParquetSplitReader implements FileColumnReader {
   private final ObjectReader object;
   private final ParquetFileColumns file;
   private final SparkLegacyCalendar calendar;
+  private final ParquetWriterTrust trust;
   private final List<ExternalColumn> wanted;
   private final List<Optional<StoredColumn>> stored;
   private final List<StoredColumn> present;
@@ -72,6 +73,7 @@ final class ParquetSplitReader implements FileColumnReader {
           source.respell(
               object.object().url(), columns.stream().map(ParquetSchemaNode::name).toList());
       this.calendar = SparkLegacyCalendar.of(file.reader().getFileMetaData());
+      this.trust = ParquetWriterTrust.of(file.reader().getFileMetaData().createdBy());
       this.stored =
           IntStream.range(0, wanted.size())
               .mapToObj(
@@ -166,7 +168,7 @@ final class ParquetSplitReader implements FileColumnReader {
         .map(it -> it.reader() instanceof ParquetColumnReader.FlatColumn flat ? flat : null)
         .filter(it -> !calendar.changes(it.leaf(), it.mapping().type()))
         .filter(it -> ParquetBounds.holdFor(it.mapping().type(), type))
-        .flatMap(it -> ParquetBounds.of(it.leaf(), chunkOf(it.leaf(), group).statistics()))
+        .flatMap(it -> ParquetBounds.of(it.leaf(), chunkOf(it.leaf(), group).statistics(), trust))
         .orElse(unknown);
   }
 

@@ -11,11 +11,11 @@ import io.stowage.storage.disk.DiskErrors;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
 import java.nio.file.FileSystemLoopException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -87,79 +87,23 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
 
   @Override
   public void list(String prefix, Consumer<StoredObject> found) {
-    list(prefix, found, _ -> {});
+    list(prefix, found, ListingObserver.NONE);
   }
 
   @Override
-  public void list(String prefix, Consumer<StoredObject> found, Consumer<String> unfollowed) {
+  public void list(String prefix, Consumer<StoredObject> found, ListingObserver observer) {
     String start = ExternalUrls.nameOf(prefix);
-    listFolder(folderOf(prefix), start, List.of(), found, unfollowed);
+    new FileSystemListing(this, found, observer).listFolder(folderOf(prefix), start, List.of());
   }
 
-  /** {@code ancestors} are the real paths of the folders above, to which a link might lead back. */
-  private void listFolder(
-      String folder,
-      String start,
-      List<Path> ancestors,
-      Consumer<StoredObject> found,
-      Consumer<String> unfollowed) {
-    Path real = perform("list", folder, path -> path);
-    if (ancestors.contains(real)) {
-      unfollowed.accept(folder);
-      return;
-    }
-    List<Path> chain = Stream.concat(ancestors.stream(), Stream.of(real)).toList();
-    try {
-      if (attributesOf(real).filter(BasicFileAttributes::isDirectory).isEmpty()) {
-        return;
-      }
-      try (PathHandle opened = PathHandle.open(real);
-          DirectoryStream<Path> entries = Files.newDirectoryStream(opened.path())) {
-        for (Path entry : entries) {
-          String name = entry.getFileName().toString();
-          if (name.startsWith(start)) {
-            listEntry(folder + "/" + name, entry, chain, found, unfollowed);
-          }
-        }
-      }
-    } catch (NoSuchFileException e) {
-      throw ObjectStoreErrors.missing(
-          folder + "/" + ExternalUrls.nameOf(String.valueOf(e.getFile())));
-    } catch (IOException e) {
-      throw DiskErrors.of("list " + folder, e);
-    }
+  Path realPathOf(String folder) {
+    return perform("list", folder, path -> path);
   }
 
-  private void listEntry(
-      String url,
-      Path entry,
-      List<Path> ancestors,
-      Consumer<StoredObject> found,
-      Consumer<String> unfollowed)
-      throws IOException {
-    String name = ExternalUrls.nameOf(url);
-    // A glob may ask for such a file. Markers come and go, and are never opened.
-    boolean mayBeData =
-        name.startsWith("_")
-            && name.contains(".")
-            && Files.isRegularFile(entry, LinkOption.NOFOLLOW_LINKS);
-    if (ExternalUrls.isHidden(name) && !mayBeData) {
-      found.accept(new StoredObject(url, 0, ""));
-      return;
-    }
-    BasicFileAttributes own =
-        Files.readAttributes(entry, BasicFileAttributes.class, LinkOption.NOFOLLOW_LINKS);
-    Optional<BasicFileAttributes> attributes =
-        own.isSymbolicLink() ? targetInside(pathOf(url)) : Optional.of(own);
-    if (attributes.isEmpty()) {
-      // Nothing is told of its target. A job fails only if it goes on to open the link.
-      found.accept(new StoredObject(url, 1, ""));
-      unfollowed.accept(url);
-    } else if (attributes.get().isDirectory()) {
-      listFolder(url, "", ancestors, found, unfollowed);
-    } else {
-      found.accept(describe(url, attributes.get()));
-    }
+  @Override
+  public String realUrlOf(String url) {
+    return perform(
+        "read", url, real -> "file://" + pathOf(location.url()).resolve(root().relativize(real)));
   }
 
   @Override
@@ -536,7 +480,9 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
     }
   }
 
-  private Optional<BasicFileAttributes> targetInside(Path link) throws IOException {
+  /** What a symbolic link leads to, if that exists under the location. */
+  Optional<BasicFileAttributes> targetInside(String url) throws IOException {
+    Path link = pathOf(url);
     if (!Files.exists(link)) {
       return Optional.empty();
     }
@@ -594,7 +540,7 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
   private static Path pathOf(String url) {
     try {
       return Path.of(ExternalUrls.withoutScheme(url));
-    } catch (java.nio.file.InvalidPathException e) {
+    } catch (InvalidPathException e) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
           url + " cannot be named in this node's locale; start the nodes with LANG=C.UTF-8",
@@ -602,7 +548,7 @@ final class FileSystemObjectStore implements ObjectStore, FolderRenamer {
     }
   }
 
-  private static StoredObject describe(String url, BasicFileAttributes attributes) {
+  static StoredObject describe(String url, BasicFileAttributes attributes) {
     return new StoredObject(url, attributes.size(), attributes.lastModifiedTime().toString());
   }
 

@@ -51,14 +51,18 @@ public interface ObjectStore {
   void list(String prefix, Consumer<StoredObject> found);
 
   /** As the others, for several prefixes of which none starts with another. */
-  default void list(
-      List<String> prefixes, Consumer<StoredObject> found, Consumer<String> unfollowed) {
-    prefixes.forEach(prefix -> list(prefix, found, unfollowed));
+  default void list(List<String> prefixes, Consumer<StoredObject> found, ListingObserver observer) {
+    prefixes.forEach(prefix -> list(prefix, found, observer));
   }
 
-  /** As the other, but also tells the URL of each symbolic link that the listing does not enter. */
-  default void list(String prefix, Consumer<StoredObject> found, Consumer<String> unfollowed) {
+  /** As the other, but also tells an observer what else the listing meets. */
+  default void list(String prefix, Consumer<StoredObject> found, ListingObserver observer) {
     list(prefix, found);
+  }
+
+  /** The URL under the location that has the same file or folder, and no symbolic link in it. */
+  default String realUrlOf(String url) {
+    return url;
   }
 
   /** Present if listing is so slow here that it pays to choose among folders first. */

@@ -92,8 +92,7 @@ final class S3ObjectStore implements ObjectStore {
   }
 
   @Override
-  public void list(
-      List<String> prefixes, Consumer<StoredObject> found, Consumer<String> unfollowed) {
+  public void list(List<String> prefixes, Consumer<StoredObject> found, ListingObserver observer) {
     listing.list(prefixes, found);
   }
 

@@ -25,6 +25,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.SessionScope;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ public record NightCallProcessor(
     }
     switch (change) {
       case NightCall.BeginRun begin -> {
-        Night night = begin(begin, now.millis());
+        Night night = begin(begin, now);
         boolean isQuiet =
             jobs.cancel(
                 job ->
@@ -86,21 +87,21 @@ public record NightCallProcessor(
                           step ->
                               store.put(
                                   put.step().night(),
-                                  new NightStep(
-                                      step.id(),
-                                      step.plan(),
-                                      step.progress(),
-                                      put.inputs(),
-                                      step.result()))));
+                                  step.with(put.inputs().at(Optional.empty())))));
       case NightCall.ReportRun report -> {
         Night night = running(report.run(), now);
         report.endings().forEach(ending -> end(new StepId(night.id(), ending.step()), ending, now));
         if (night.outcome().isEmpty() && !report.outcome().equals(Night.EXPIRED)) {
           store.put(
-              night.reporting(Ascii.truncate(report.outcome(), LONGEST_NAME, ""), now.millis()));
+              night.reporting(
+                  Ascii.truncate(report.outcome(), LONGEST_NAME, ""),
+                  now.millis(),
+                  expiry(now).lease()));
         }
       }
       case NightCall.Rewind rewind -> branch(rewind.name(), scope).rewind(rewind);
+      case NightCall.ShowVersion show -> new BranchVersions(branch(show.name(), scope)).show(show);
+      case NightCall.KeepVersion(String name) -> new BranchVersions(branch(name, scope)).keep(name);
       case NightCall.Carry carry -> {
         return branch(carry.name(), scope).carry(carry);
       }
@@ -108,7 +109,7 @@ public record NightCallProcessor(
     return NightReply.DONE;
   }
 
-  private Night begin(NightCall.BeginRun call, long now) {
+  private Night begin(NightCall.BeginRun call, CatalogTime now) {
     if (call.name().length() > LONGEST_NAME || call.name().contains("\0")) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -133,10 +134,11 @@ public record NightCallProcessor(
             old.map(Night::run).orElse(0L) + 1,
             call.token(),
             new Night.RunTerms(files, terms.concurrency(), terms.priority(), terms.deadline()),
-            now,
-            now,
-            "");
-    new NightExpiry(store).makeRoomFor(night, now);
+            now.millis(),
+            now.millis(),
+            "",
+            expiry(now).lease());
+    expiry(now).makeRoomFor(night);
     store.charging(night, () -> store.put(night));
     return night;
   }
@@ -148,8 +150,15 @@ public record NightCallProcessor(
             .filter(
                 it -> it.user().equals(user.login()) && it.run() == run.run() && !it.isExpired())
             .orElseThrow(NightCallProcessor::overtakenRun);
-    new NightExpiry(store).makeRoomFor(night, now.millis());
+    expiry(now).makeRoomFor(night);
     return night;
+  }
+
+  private NightExpiry expiry(CatalogTime now) {
+    return new NightExpiry(
+        store,
+        now,
+        published().objects().clusterVersion().getAsInt() >= SoftwareRelease.AGREED_EXPIRY_VERSION);
   }
 
   private void put(long night, NightCall.ListedStep listed) {
@@ -268,6 +277,18 @@ public record NightCallProcessor(
           Suppliers.ofInstance(
               new NightReply.Verdict(
                   mayKnow(can.name()) && branch(can.name(), SessionScope.NONE).canRewind(can)));
+      case NightCall.MayRead(String name) ->
+          Suppliers.ofInstance(
+              new NightReply.Verdict(
+                  mayKnow(name)
+                      && (!published().has(name)
+                          || ObjectNames.isSchema(name)
+                          || access().mayRead(user, published().keyOf(name)))));
+      case NightCall.CanShow can ->
+          Suppliers.ofInstance(
+              new NightReply.Verdict(
+                  mayKnow(can.name())
+                      && new BranchVersions(branch(can.name(), SessionScope.NONE)).canShow(can)));
       case NightCall.CanCarry can ->
           Suppliers.ofInstance(
               new NightReply.Verdict(
@@ -310,18 +331,7 @@ public record NightCallProcessor(
     return new NightReply.NameTimeline(
         name,
         state,
-        timelines().read(name, since).stream()
-            .map(
-                it ->
-                    new NameWrite(
-                        it.at(),
-                        it.author(),
-                        it.states(),
-                        it.extent(),
-                        it.units(),
-                        it.original(),
-                        ByteString.EMPTY))
-            .toList());
+        timelines().read(name, since).stream().map(it -> it.replacing(ByteString.EMPTY)).toList());
   }
 
   /** Whether the user may use the object, or if there is none, has had a night write the name. */

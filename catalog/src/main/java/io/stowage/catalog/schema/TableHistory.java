@@ -48,6 +48,7 @@ public final class TableHistory {
   private final HistoryRetention retention;
   private final PendingHistoryChanges pending;
   private final TransitionRecorder transitions;
+  private final ObjectDates dates;
   private final IntSupplier clusterVersion;
 
   /** By id. This and the next three are empty between commands. */
@@ -58,6 +59,9 @@ public final class TableHistory {
 
   private final Set<Long> purged = new TreeSet<>();
   private final Map<Long, PendingDrop> committedDrops = new HashMap<>();
+
+  /** The transaction that the present command has committed. */
+  private Optional<Long> committed = Optional.empty();
 
   public TableHistory(
       ObjectDirectory directory,
@@ -72,6 +76,7 @@ public final class TableHistory {
     this.access = access;
     index = new HistoryIndex(tables.historyPages());
     retention = new HistoryRetention(index, tables, clusterVersion);
+    dates = new ObjectDates(tables.historyPages(), index);
     pending = new PendingHistoryChanges(tables);
     transitions = new TransitionRecorder(tables, index, retention, this::followsOwners);
   }
@@ -110,8 +115,49 @@ public final class TableHistory {
     return clusterVersion.getAsInt() >= SoftwareRelease.OWNED_HISTORY_VERSION;
   }
 
+  boolean recordsRestores() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.RECORDED_RESTORES_VERSION;
+  }
+
   HistoryIndex index() {
     return index;
+  }
+
+  ObjectDates dates() {
+    return dates;
+  }
+
+  /** Takes any key. Dates the name and the definition that a published object has now. */
+  void date(String key) {
+    if (clusterVersion.getAsInt() < SoftwareRelease.DATED_OBJECTS_VERSION) {
+      return;
+    }
+    StorageKeys.publishedId(key)
+        .ifPresent(
+            id -> {
+              if (directory.hasKey(key)) {
+                long viewVersion =
+                    tables.table(key).isPresent() ? 0 : definitions.of(key).definedAt();
+                dates.note(id, directory.nameOf(key), viewVersion);
+              } else {
+                dates.forget(id);
+              }
+            });
+  }
+
+  /** After an upgrade or a restore. */
+  public void dateAllObjects() {
+    directory.scopedNames().forEach(name -> date(directory.keyOf(name)));
+  }
+
+  /**
+   * Starts a restored catalog's history after this serial number. Grants and open transactions
+   * still have numbers of the forgotten one, which must lie in its past.
+   */
+  public void beginAfter(long serial, CatalogTime now) {
+    var _ = index.add(HistoryIndex.Total.LAST_SERIAL, serial);
+    begin(now);
+    dateAllObjects();
   }
 
   /** Whether what a change replaces in this table still counts against its owner's limit. */
@@ -256,11 +302,13 @@ public final class TableHistory {
       pending.noteChanged(table.getKey());
       settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
       table.getValue().ifPresent(former -> former.unpin.run());
+      date(StorageKeys.of(0, table.getKey()));
     }
     purged.forEach(retention::purge);
     purged.forEach(pending::noteChanged);
     purged.clear();
     committedDrops.clear();
+    committed = Optional.empty();
     rewritten.clear();
     access.grants().dateNewGrants(index.total(HistoryIndex.Total.LAST_SERIAL));
   }
@@ -277,12 +325,18 @@ public final class TableHistory {
         .purgesOf(workspace)
         .filter(table -> !directory.hasKey(StorageKeys.of(0, table)))
         .forEach(purged::add);
+    committed = Optional.of(workspace);
+    interims().tablesOf(workspace).stream()
+        .map(id -> StorageKeys.of(0, id))
+        .filter(directory::hasKey)
+        .forEach(this::beforeChange);
     committedDrops.putAll(pending.dropsOf(workspace));
     committedDrops.keySet().forEach(id -> beforeChange(StorageKeys.of(0, id)));
   }
 
   void noteClosed(long workspace) {
     pending.forget(workspace);
+    interims().forget(workspace);
   }
 
   private Optional<TableState> stateOf(String key) {
@@ -342,9 +396,17 @@ public final class TableHistory {
     Optional<TableState> after = stateOf(StorageKeys.of(0, id));
     PendingDrop drop = committedDrops.get(id);
     if (after.isPresent() || drop == null) {
-      after
-          .or(() -> before)
-          .ifPresent(last -> record(id, before, after, last.attributes(), job, now));
+      List<InterimVersions.Interim> interims =
+          committed
+              .flatMap(it -> after.map(last -> interims().before(last.version().table(), it, id)))
+              .orElse(List.of());
+      if (interims.isEmpty()) {
+        after
+            .or(() -> before)
+            .ifPresent(last -> record(id, before, after, last.attributes(), job, now));
+      } else {
+        recordThrough(interims, id, before, after.orElseThrow(), job, now);
+      }
       return;
     }
     Optional<TableState> erased =
@@ -360,6 +422,44 @@ public final class TableHistory {
       record(id, before, erased, drop.attributes(), job, now);
     }
     record(id, erased.or(() -> before), Optional.empty(), drop.attributes(), job, now);
+  }
+
+  /** A table that ends as it began gets its former job again, and so keeps its state. */
+  private void recordThrough(
+      List<InterimVersions.Interim> interims,
+      long id,
+      Optional<TableState> before,
+      TableState after,
+      long job,
+      CatalogTime now) {
+    long version = after.version().table().dataVersion();
+    long lastJob =
+        index
+            .newestFirst(id)
+            .findFirst()
+            .filter(entry -> entry.version() == version)
+            .map(entry -> entry.lastRowChange().jobId())
+            .orElse(job);
+    Optional<TableState> previous = before;
+    for (InterimVersions.Interim interim :
+        lastJob == 0 ? List.<InterimVersions.Interim>of() : interims) {
+      var next =
+          new TableState(
+              interim.version(), after.goals(), after.attributes(), after.keeperOfBounds());
+      long lastSerial = index.total(HistoryIndex.Total.LAST_SERIAL);
+      record(id, previous, Optional.of(next), after.attributes(), interim.job(), now);
+      index
+          .newestFirst(id)
+          .findFirst()
+          .filter(it -> it.serial() > lastSerial)
+          .ifPresent(index::markInterim);
+      previous = Optional.of(next);
+    }
+    record(id, previous, Optional.of(after), after.attributes(), lastJob, now);
+  }
+
+  private InterimVersions interims() {
+    return new InterimVersions(tables);
   }
 
   private void record(

@@ -95,6 +95,12 @@ public record ScriptJob(
     return new ScriptJob(file, realPath, line, words, others, settings, key);
   }
 
+  /** The same job, with one more setting. */
+  ScriptJob under(SqlStatement setting) {
+    List<SqlStatement> all = Stream.concat(settings.stream(), Stream.of(setting)).toList();
+    return new ScriptJob(file, realPath, line, words, statements, all, key);
+  }
+
   /** The text of a file that has only this job. */
   String script() {
     return Stream.concat(settings.stream(), statements.stream())
@@ -118,13 +124,6 @@ public record ScriptJob(
     return statements.stream()
         .map(StatementEffect::withoutExplain)
         .anyMatch(statement -> statement.writesOutside() || !statement.changes().isEmpty());
-  }
-
-  /** Whether it puts what it reads into a table that exists, or outside the cluster. */
-  boolean appendsOrExports() {
-    return statements.stream()
-        .map(StatementEffect::withoutExplain)
-        .anyMatch(statement -> statement.writesOutside() || statement.fills().isPresent());
   }
 
   /** Whether something that a reader could see before this job may be gone after it. */

@@ -10,6 +10,7 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeptReplies;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.scheduling.JobPriority;
@@ -102,9 +103,7 @@ public final class JobSubmissionCodec {
         request.gathered().isPresent()
             || (request.statement() instanceof SqlStatement.CopyFromFiles copy
                 && copy.files().isPresent());
-    return isPartial
-        ? whole.abridgedTo(whole.text().length() - (whole.parameters().isEmpty() ? 1 : 0))
-        : whole;
+    return isPartial ? whole.markedAbridged(whole.text().length()) : whole;
   }
 
   /** The submission of a text that could not be parsed or bound. */
@@ -194,6 +193,7 @@ public final class JobSubmissionCodec {
                 .map(millis -> Duration.ofMillis(Long.parseLong(millis))),
             urgencyOf(submission),
             ReceiptRequest.of(submission),
+            StepMoment.of(submission),
             submission.queryTag());
     List<ParameterValue> parameters =
         ParameterValue.describedAs(
@@ -324,6 +324,7 @@ public final class JobSubmissionCodec {
       settings.put(PRIORITY, jobSettings.urgency().priority().setting());
     }
     jobSettings.urgency().deadline().ifPresent(at -> settings.put(DEADLINE, at.toString()));
+    jobSettings.moment().ifPresent(it -> settings.put(StepMoment.SETTING, it.toString()));
     if (jobSettings.receipt().isPresent()) {
       settings.put(ReceiptRequest.SETTING, jobSettings.receipt().get().toString());
       statement

@@ -121,6 +121,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int CATALOG_ERASURE_VERSION = 7;
 
+  /** The cluster version from which names and definitions have dates in the history. */
+  public static final int DATED_OBJECTS_VERSION = 9;
+
   /** The cluster version from which there are roles, and a former owner keeps no grant. */
   public static final int ROLES_VERSION = 8;
 
@@ -130,8 +133,25 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a receipt names its export before that is published. */
   public static final int RECORDED_EXPORTS_VERSION = 8;
 
+  /** From this version on, the record of nights tells to which state a RESTORE has gone back. */
+  public static final int RECORDED_RESTORES_VERSION = 9;
+
   /** The cluster version from which the catalog writes an audit. */
   public static final int AUDIT_VERSION = 8;
+
+  /**
+   * The cluster version from which a commit compares deletion vectors and not counts of rows, and a
+   * table's versions have lineages.
+   */
+  public static final int LINEAGE_VERSION = 9;
+
+  /**
+   * The cluster version from which a timeline's units depend on all that gives files their values.
+   */
+  public static final int EXACT_UNITS_VERSION = 9;
+
+  /** The cluster version from which nights and the audit expire only by the majority's time. */
+  public static final int AGREED_EXPIRY_VERSION = 9;
 
   private static final int VERSION = 9;
 

@@ -39,6 +39,10 @@ final class CsvRowReader implements AutoCloseable {
   private final byte[] markedQuotedName;
   private final LineCountingInput bytes;
   private final CsvFileTokenizer tokenizer;
+
+  /** That one, or for a COPY the one that reads quotes as PostgreSQL does. */
+  private final LineTokenizer splitter;
+
   private UnparsedCells previous = new UnparsedCells();
 
   private final Set<String> notes = new LinkedHashSet<>();
@@ -85,6 +89,21 @@ final class CsvRowReader implements AutoCloseable {
         (BYTE_ORDER_MARK + quote + name + quote).getBytes(StandardCharsets.UTF_8);
     this.bytes = new LineCountingInput(input);
     this.tokenizer = new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1);
+    CsvSyntax syntax = layout.syntax();
+    this.splitter =
+        options.isOfCopy() && !syntax.trim() && quote != CsvSyntax.NO_QUOTE
+            ? new CsvTokenizer(
+                bytes,
+                new TextFileDialect.Csv(
+                    syntax.delimiter(),
+                    quote,
+                    syntax.escape(),
+                    syntax.nullText(),
+                    false,
+                    Set.of(),
+                    Set.of()),
+                List.of())
+            : tokenizer;
     if (!startsFile) {
       bytes.startAfterLineFeed();
     }
@@ -190,7 +209,7 @@ final class CsvRowReader implements AutoCloseable {
       if (!bytes.startRow()) {
         return false;
       }
-      isSplit = tokenizer.split(cells);
+      isSplit = splitter.split(cells);
       if (isSplit) {
         return true;
       }
@@ -209,7 +228,8 @@ final class CsvRowReader implements AutoCloseable {
 
   private boolean isRow(UnparsedCells cells) {
     int width = cells.openWidth();
-    if (layout.passesOver(cells, tokenizer.rowHasQuotes())) {
+    boolean mayBePassedOver = !options.isOfCopy() || !layout.keepsEmptyRows();
+    if (mayBePassedOver && layout.passesOver(cells, tokenizer.rowHasQuotes())) {
       if (width == layout.width()) {
         notes.add(
             "lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
@@ -219,7 +239,7 @@ final class CsvRowReader implements AutoCloseable {
     if (width > 1 && cells.openRowIsEmpty() && !tokenizer.rowHasQuotes() && mayBeSpreadsheet) {
       notes.add("lines of only delimiters are rows of NULLs; empty_rows => false passes over them");
     }
-    if (hasHeadersTexts(cells) && repeatsHeader()) {
+    if (!options.isOfCopy() && hasHeadersTexts(cells) && repeatsHeader()) {
       notes.add("lines that repeat the header are passed over");
       return false;
     }
@@ -261,6 +281,10 @@ final class CsvRowReader implements AutoCloseable {
 
   private StowageException wrongWidth(UnparsedCells cells) {
     int width = cells.openWidth();
+    if (width == 1 && cells.openRowIsEmpty()) {
+      return CsvErrors.format(
+          url, line(), "it is empty; delete it, or pass over empty rows with EMPTY_ROWS false");
+    }
     String problem =
         width == layout.width()
             ? "it has a value in a column that has no name, and no values in the first rows; name that column in the header"

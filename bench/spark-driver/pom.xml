@@ -6,7 +6,7 @@
        versions of Netty, Jackson and Guava would replace those that Spark was released with. -->
   <groupId>io.stowage</groupId>
   <artifactId>stowage-bench-spark-driver</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <description>The Spark application of the benchmark, which builds it when Spark first competes.</description>
 
   <properties>

@@ -5,7 +5,7 @@
   <!-- No module of the main build and no child of its POM, so that Spark's jars reach no class path of ours. -->
   <groupId>io.stowage</groupId>
   <artifactId>stowage-iceberg-spark-peer</artifactId>
-  <version>0.8.0</version>
+  <version>0.9.0</version>
   <packaging>pom</packaging>
   <description>The jars of the Spark process that writes and reads Iceberg tables for the tests.</description>
 

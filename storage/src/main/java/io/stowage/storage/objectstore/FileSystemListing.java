@@ -1,6 +1,5 @@
 package io.stowage.storage.objectstore;
 
-
 import io.stowage.model.external.ExternalUrls;
 import io.stowage.model.external.StoredObject;
 import io.stowage.storage.disk.DiskErrors;

@@ -132,6 +132,7 @@ final class PostgresExternalTable implements ExternalTable {
             .toList(),
         List.of(),
         new TextConventions(Map.of(), "", zone.name()),
+        false,
         false);
   }
 

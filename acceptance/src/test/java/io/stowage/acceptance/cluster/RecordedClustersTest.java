@@ -128,7 +128,8 @@ final class RecordedClustersTest {
           1);
       Path jobs = cluster.folder().resolve(schema + ".sql");
       var again = cluster.stowage("run", "--night", schema + "-1", "--param", "DAY=1", jobs);
-      assertThat(again.out() + again.err()).containsAnyOf("An earlier run has done 4 of the jobs", "stale");
+      assertThat(again.out() + again.err())
+          .containsAnyOf("An earlier run has done 4 of the jobs", "stale");
       check.expectNumber("SELECT count(*) FROM %s.nightly".formatted(schema), 88);
     }
   }

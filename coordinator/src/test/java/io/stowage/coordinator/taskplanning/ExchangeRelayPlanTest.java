@@ -69,7 +69,8 @@ final class ExchangeRelayPlanTest {
         relays
             .map(plan -> plan.readBy().stream().mapToLong(List::size).sum() * 2)
             .orElse((long) workers * workers);
-    // Passing on 8 KB costs half a call. Up to 60 workers, relays then save less than a stage costs.
+    // Passing on 8 KB costs half a call. Up to 60 workers, relays then save less than a stage
+    // costs.
     boolean mayGoDirectly = pairBytes == 8 << 10 && workers <= 60 && relays.isEmpty();
     if (!mayGoDirectly) {
       assertThat((double) calls)

@@ -33,11 +33,24 @@ Nothing is overdue before some worker has synced the files, and the patience gro
 A writer that is on time is still waited for, since the next job usually reads the files there. So is a slow worker that is the only one outside a rack: no promise of durability was traded.
 
 Once files are safe, a third copy that may wait is left to repair if its target both lags and is stalled. Writers would otherwise queue up without limit before it.
+A replicated table waits half a second for its copies on lagging workers, where it waited for five.
 
 ## Measured
-See below.
+Twelve workers in two racks shared one machine, whose load from other work was 60 to 110 on 32 cores. Clients wrote small tables one after another, and each phase ran once for 6 to 25 s. **The times are only indications.**
+Copies are `replica_bytes` over the tables' bytes, so 2 means that none was needless.
+
+| | 8d2475ac8: jobs a second; 95th percentile; copies | Now |
+|---|---|---|
+| Healthy, 32 clients | 42; 1.2 s; 2.000 | 40; 1.1 s; 2.000 |
+| All disks take 40 ms for a sync, and have long queues; 32 clients | 7.2; 5.4 s; 2.046 | 7.6; 4.8 s; 2.000 |
+| Healthy, 4 clients | 37; 0.16 s; 2.000 | 26; 0.21 s; 2.000 |
+| One disk takes 0.5 s: the first 6 s | 0; 7.2 s | 10; 1.3 s; 2.083 |
+| The next 20 s | 0.4; 7.1 s | 28; 0.21 s; 2.083 |
+| Then 32 clients | No job ended in 35 s | 57; 0.85 s; 2.083 |
+
+No healthy worker was called slow. Jobs no longer waited, so admission needed no change for this fault.
 
 ## Still open
-- A replicated table waits five seconds for its copy on a slow disk, and a compaction or a change of layout waits for its third copies however slow they are.
+- No spare steps in for a third copy. A compaction or a change of layout needs all three, and so waits for a slow member.
 - A worker with twelve disks is avoided as a whole for one of them.
 - A disk whose reads alone are slow is tried again every half minute, since a trial would be answered from the page cache.

@@ -81,6 +81,10 @@ final class AwaitedReplicas {
     return suffice(holders);
   }
 
+  boolean areOnThreeMachines() {
+    return domains.machinesOf(holders) >= 3;
+  }
+
   /** Whether nothing but the writer's own sync could still be missing. */
   boolean sufficeWithWriter() {
     return suffice(with(holders, writer));

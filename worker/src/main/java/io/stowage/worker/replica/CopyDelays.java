@@ -91,6 +91,11 @@ final class CopyDelays {
     return sender.isStalled(target) ? Delay.STALLED : Delay.NONE;
   }
 
+  /** Whether a worker that lags has had the time in which a quick one takes a small copy. */
+  boolean hasLaggedForAWhile(WorkerId target) {
+    return sender.isLagging(target) && System.nanoTime() - startedAt > PATIENCE_NANOS / 2;
+  }
+
   /** A member that computes its replica shows no progress, and so gets more time. */
   boolean hasComputedForTooLong(WorkerId member) {
     return isOverdue(nanosWithoutProgress(member) - PATIENCE_NANOS / 2);

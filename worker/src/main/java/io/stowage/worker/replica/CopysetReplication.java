@@ -147,7 +147,7 @@ final class CopysetReplication {
     completeIfDone();
   }
 
-  /** Done when no copy is under way, and none will follow. */
+  /** Done when no copy is left that is worth waiting for. */
   CompletableFuture<Void> ended() {
     return ended;
   }
@@ -189,13 +189,12 @@ final class CopysetReplication {
     return Math.round(files.stream().mapToLong(DataFile::size).sum() * copies);
   }
 
-  /** Turns to other workers if an awaited one is late. To be called often until they are safe. */
+  /** Turns to other workers if an awaited one is late. To be called often until it has ended. */
   void passOverLateReplicas() {
-    if (second.isDone()) {
-      return;
+    if (!second.isDone()) {
+      overdueOffers().forEach(offer -> offer.complete(ComputedCopyOutcome.FAILED));
+      hopsForLateReplicas().forEach(this::send);
     }
-    overdueOffers().forEach(offer -> offer.complete(ComputedCopyOutcome.FAILED));
-    hopsForLateReplicas().forEach(this::send);
     completeIfDone();
   }
 
@@ -421,6 +420,13 @@ final class CopysetReplication {
     }
   }
 
+  /** Their copies go on, and repair finds them. A replicated table need not wait for that. */
+  private boolean onlyLaggingTargetsAreLeft() {
+    return members.isEmpty()
+        && underWay.stream().map(Hop::to).allMatch(delays::hasLaggedForAWhile)
+        && replicas.areOnThreeMachines();
+  }
+
   /**
    * Completes the futures whose conditions are met. Their callbacks lock other replications, so
    * they must run outside this one's lock.
@@ -433,6 +439,7 @@ final class CopysetReplication {
       safe = replicas.areSafe();
       over = underWay.isEmpty() && (safe || isSettled || !replicas.sufficeWithWriter());
       isSettled |= safe || over;
+      over |= safe && onlyLaggingTargetsAreLeft();
       refusal = lastRefusal;
     }
     if (safe) {

@@ -46,6 +46,10 @@ final class FailureDomains {
         : Spread.TWO_MACHINES;
   }
 
+  long machinesOf(Collection<WorkerId> workers) {
+    return workers.stream().map(this::machineOf).distinct().count();
+  }
+
   private WorkerId machineOf(WorkerId worker) {
     return machines.getOrDefault(worker, worker);
   }

@@ -112,7 +112,12 @@ public final class OutputFileReplicator {
       all.addAll(replications);
     }
     sendBatch.dispatch(sender);
-    watch(all, FutureCombinators.allOf(requests.stream().map(Request::durable).toList()));
+    watch(
+        all,
+        FutureCombinators.allOf(requests.stream().map(Request::durable).toList())
+            .thenCompose(
+                _ ->
+                    FutureCombinators.allOf(all.stream().map(CopysetReplication::ended).toList())));
   }
 
   private DurableFiles durable(
@@ -129,18 +134,16 @@ public final class OutputFileReplicator {
         replications.stream().mapToLong(CopysetReplication::replicaBytes).sum());
   }
 
-  /** Looks for late replicas until the files are durable. */
-  private static void watch(
-      List<CopysetReplication> replications, CompletableFuture<Void> durable) {
+  /** Looks for late replicas until the copying is over. */
+  private static void watch(List<CopysetReplication> replications, CompletableFuture<Void> over) {
     var _ =
-        durable
-            .handle((_, _) -> true)
+        over.handle((_, _) -> true)
             .completeOnTimeout(false, WATCH_MILLIS, TimeUnit.MILLISECONDS)
             .thenAccept(
                 isDone -> {
                   if (!isDone) {
                     replications.forEach(CopysetReplication::passOverLateReplicas);
-                    watch(replications, durable);
+                    watch(replications, over);
                   }
                 });
   }

@@ -367,6 +367,16 @@ class ReplicationTest {
     assertThat(senders).hasSizeLessThanOrEqualTo(2);
   }
 
+  @Test
+  void aReplicatedTableDoesNotWaitForItsCopyOnALaggingWorker() throws Exception {
+    stuck.add(ALL.get(5));
+    stages.write(100, ALL, List.of());
+
+    DataFile file = stages.execution().finishCopies().get(1, TimeUnit.MINUTES).getFirst();
+
+    assertThat(file.holders()).hasSize(ALL.size() - 1).doesNotContain(ALL.get(5));
+  }
+
   private void holdSyncsOf(WorkerId id) {
     worker(id).store().beforeSyncingNames((_, _) -> gate.join());
   }

@@ -4,6 +4,7 @@ import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.coordinator.request.RepeatedReply;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.TransactionSnapshot;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -13,6 +14,7 @@ import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.bind.StatementDescription;
 import io.stowage.sql.statement.LazilyParsedQuery;
 import io.stowage.sql.statement.SqlStatement;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,10 +70,11 @@ record SessionBinder(
                   transaction.settingsInScope(), ofCatalogs.get(), declared, cancellation));
     }
     var points = PastPointEvaluation.of(statement);
-    var resolved =
-        resolve(
-            statement,
+    var pastPoints =
+        new HashMap<>(
             points.valuesToDescribe(query -> valueOf(query, List.of(), Optional.empty())));
+    transaction.snapshotIfFixed().ifPresent(at -> pastPoints.put(TransactionSnapshot.POINT, at));
+    var resolved = resolve(statement, pastPoints);
     return cancellable.call(
         cancellation ->
             points.withParameterTypes(

@@ -28,6 +28,7 @@ final class CsvRowReader implements AutoCloseable {
   private final CsvReadOptions options;
   private final int columns;
 
+  private final boolean mayBeSpreadsheet;
   private final boolean endsFile;
   private final long linesBefore;
   private final byte[] firstName;
@@ -38,6 +39,10 @@ final class CsvRowReader implements AutoCloseable {
   private final byte[] markedQuotedName;
   private final LineCountingInput bytes;
   private final CsvFileTokenizer tokenizer;
+
+  /** That one, or for a COPY the one that reads quotes as PostgreSQL does. */
+  private final LineTokenizer splitter;
+
   private UnparsedCells previous = new UnparsedCells();
 
   private final Set<String> notes = new LinkedHashSet<>();
@@ -51,6 +56,9 @@ final class CsvRowReader implements AutoCloseable {
 
   /** Whether the current row has been read to its end. */
   private boolean isSplit;
+
+  /** That of the last row with a value so far, if it is labelled as a total; else 0. */
+  private long lineOfTotal;
 
   private boolean ended;
   private boolean hasSeenBreakInRow;
@@ -69,6 +77,8 @@ final class CsvRowReader implements AutoCloseable {
     this.layout = layout;
     this.options = options;
     this.columns = layout.names().size();
+    this.mayBeSpreadsheet =
+        options.emptyRows().isEmpty() && !options.deniesHeader() && !layout.isWrittenByCopy();
     this.endsFile = endsFile;
     this.linesBefore = layout.rowsLine() - 1;
     String name = layout.header().stream().findFirst().orElse("");
@@ -79,6 +89,21 @@ final class CsvRowReader implements AutoCloseable {
         (BYTE_ORDER_MARK + quote + name + quote).getBytes(StandardCharsets.UTF_8);
     this.bytes = new LineCountingInput(input);
     this.tokenizer = new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1);
+    CsvSyntax syntax = layout.syntax();
+    this.splitter =
+        options.isOfCopy() && !syntax.trim() && quote != CsvSyntax.NO_QUOTE
+            ? new CsvTokenizer(
+                bytes,
+                new TextFileDialect.Csv(
+                    syntax.delimiter(),
+                    quote,
+                    syntax.escape(),
+                    syntax.nullText(),
+                    false,
+                    Set.of(),
+                    Set.of()),
+                List.of())
+            : tokenizer;
     if (!startsFile) {
       bytes.startAfterLineFeed();
     }
@@ -112,18 +137,25 @@ final class CsvRowReader implements AutoCloseable {
     if (cells.rows() > 0) {
       previous = cells;
     }
-    if (ended && endsFile && layout.doubtsTotals()) {
-      requireNoTotalAtEnd();
+    if (endsFile && layout.doubtsTotals()) {
+      requireNoTotalAtEnd(cells);
     }
     return cells.rows() > 0 || !ended ? cells : null;
   }
 
-  private void requireNoTotalAtEnd() {
-    int last = previous.rows() - 1;
-    if (last >= 0 && CsvTotalsLabel.isIn(previous, last, columns)) {
+  /** Rows of only NULLs may follow a total. */
+  private void requireNoTotalAtEnd(UnparsedCells cells) {
+    int last = cells.rows() - 1;
+    while (last >= 0 && cells.start(last * columns) == cells.end((last + 1) * columns - 1)) {
+      last--;
+    }
+    if (last >= 0) {
+      lineOfTotal = CsvTotalsLabel.isIn(cells, last, columns) ? cells.line(last) : 0;
+    }
+    if (ended && lineOfTotal > 0) {
       throw CsvErrors.format(
           url,
-          previous.line(last),
+          lineOfTotal,
           "it is labelled as a row of totals; leave it out with skip_footer => %d, or keep it with skip_footer => 0"
               .formatted(options.skipFooter().orElse(0) + 1));
     }
@@ -177,7 +209,7 @@ final class CsvRowReader implements AutoCloseable {
       if (!bytes.startRow()) {
         return false;
       }
-      isSplit = tokenizer.split(cells);
+      isSplit = splitter.split(cells);
       if (isSplit) {
         return true;
       }
@@ -196,14 +228,18 @@ final class CsvRowReader implements AutoCloseable {
 
   private boolean isRow(UnparsedCells cells) {
     int width = cells.openWidth();
-    if (layout.passesOver(cells, tokenizer.rowHasQuotes())) {
+    boolean mayBePassedOver = !options.isOfCopy() || !layout.keepsEmptyRows();
+    if (mayBePassedOver && layout.passesOver(cells, tokenizer.rowHasQuotes())) {
       if (width == layout.width()) {
         notes.add(
             "lines of only delimiters are passed over; empty_rows => true reads them as NULLs");
       }
       return false;
     }
-    if (hasHeadersTexts(cells) && repeatsHeader()) {
+    if (width > 1 && cells.openRowIsEmpty() && !tokenizer.rowHasQuotes() && mayBeSpreadsheet) {
+      notes.add("lines of only delimiters are rows of NULLs; empty_rows => false passes over them");
+    }
+    if (!options.isOfCopy() && hasHeadersTexts(cells) && repeatsHeader()) {
       notes.add("lines that repeat the header are passed over");
       return false;
     }
@@ -245,6 +281,10 @@ final class CsvRowReader implements AutoCloseable {
 
   private StowageException wrongWidth(UnparsedCells cells) {
     int width = cells.openWidth();
+    if (width == 1 && cells.openRowIsEmpty()) {
+      return CsvErrors.format(
+          url, line(), "it is empty; delete it, or pass over empty rows with EMPTY_ROWS false");
+    }
     String problem =
         width == layout.width()
             ? "it has a value in a column that has no name, and no values in the first rows; name that column in the header"

@@ -55,6 +55,10 @@ public final class GrantStore {
     newlyGranted.clear();
   }
 
+  public void remove(TableGrant like) {
+    grants.remove(like);
+  }
+
   public void revokeAll(String grantee, String key) {
     grantsOn(key).removeIf(grant -> grant.grantee().equals(grantee));
   }
@@ -71,7 +75,7 @@ public final class GrantStore {
   }
 
   /** The grant of the same privilege on the same object to the same grantee. */
-  Optional<TableGrant> stored(TableGrant like) {
+  public Optional<TableGrant> stored(TableGrant like) {
     return Optional.ofNullable(grants.ceiling(like)).filter(found -> found.compareTo(like) == 0);
   }
 

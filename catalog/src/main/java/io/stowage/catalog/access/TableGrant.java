@@ -37,6 +37,11 @@ public record TableGrant(
     return historySerial != UNPUBLISHED;
   }
 
+  /** The same, to be dated when its job or transaction ends. */
+  public TableGrant unpublished() {
+    return publishedAt(UNPUBLISHED);
+  }
+
   TableGrant publishedAt(long serial) {
     return new TableGrant(table, grantee, privilege, serial, lastUser);
   }

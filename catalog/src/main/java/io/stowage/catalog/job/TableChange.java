@@ -1,6 +1,5 @@
 package io.stowage.catalog.job;
 
-import com.google.common.collect.Streams;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.table.DataFile;
@@ -282,11 +281,7 @@ public sealed interface TableChange {
     }
 
     public boolean changesOnlyPlainIndexesOf(Table table) {
-      if (!fields.equals(
-          Streams.mapWithIndex(
-                  table.fields().stream(),
-                  (field, at) -> field.withIdentity(Optional.of(field.identityAt((int) at))))
-              .toList())) {
+      if (!fields.equals(Field.identified(table.fields()))) {
         return false;
       }
       Table after = table.withConstraints(constraints);

@@ -13,12 +13,14 @@ import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.PrivateCopyEditor;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Works out what one done job has read and written, and enters the writes into the timelines, or
@@ -39,13 +41,15 @@ record JobEffects(
    *
    * @param extent by the change alone, whatever statement has made it, or NONE in a COMMIT
    * @param moves whether an object that exists already gets or loses the name
+   * @param table as the job has found it
    */
   record ComingChange(
       String publishedState,
       WriteExtent extent,
       TouchedUnits units,
       ByteString definition,
-      boolean moves) {}
+      boolean moves,
+      Optional<Table> table) {}
 
   /**
    * Returns the step's result, with that of its earlier jobs in the transaction.
@@ -110,6 +114,11 @@ record JobEffects(
                         () -> new NameDraft(name, write.before(), List.of(), Optional.empty()))
                     .then(write, Optional.empty()));
       } else if (!carriesRows) {
+        Optional<Table> former =
+            Optional.ofNullable(changes.get(name)).flatMap(ComingChange::table);
+        if (write.redefines()) {
+          editor().reviveColumns(name, former.map(Table::fields).orElse(List.of()));
+        }
         store()
             .put(
                 transaction,
@@ -203,7 +212,30 @@ record JobEffects(
           default -> units;
         },
         Optional.empty(),
-        change.map(ComingChange::definition).orElse(ByteString.EMPTY));
+        change.map(ComingChange::definition).orElse(ByteString.EMPTY),
+        extent == WriteExtent.OBJECT
+            && changesConstraints(name, change.flatMap(ComingChange::table)));
+  }
+
+  private boolean changesConstraints(String name, Optional<Table> before) {
+    Optional<Table> after = names.objects().tables().table(names.keyOf(name));
+    return names.objects().mendsCarefully()
+        && before.isPresent()
+        && after.isPresent()
+        && !constraintsOf(before.get()).equals(constraintsOf(after.get()));
+  }
+
+  private static Set<List<?>> constraintsOf(Table table) {
+    return table.constraints().stream()
+        .map(
+            it ->
+                List.of(
+                    it.name(),
+                    it.kind(),
+                    it.keys(),
+                    it.condition(),
+                    it.fields().stream().map(at -> table.fields().get(at).name()).toList()))
+        .collect(Collectors.toSet());
   }
 
   private WriteExtent extentOf(Optional<ComingChange> change, boolean isRead) {

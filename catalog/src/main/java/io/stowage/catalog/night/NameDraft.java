@@ -31,6 +31,7 @@ record NameDraft(String name, String state, List<NameWrite> writes, Optional<Rew
    * @param mayPublish false if the user may only read what has been put back
    * @param isWritten whether its rows or definition may have changed since the latest rewind
    * @param rows the reply to the latest carry that needed any
+   * @param copiedThrough the position of the last write that was published at the latest rewind
    */
   record Rewinding(
       long from,
@@ -40,14 +41,36 @@ record NameDraft(String name, String state, List<NameWrite> writes, Optional<Rew
       List<Long> carried,
       boolean mayPublish,
       boolean isWritten,
-      Optional<NightReply.RowsToCarry> rows) {
+      Optional<NightReply.RowsToCarry> rows,
+      long copiedThrough) {
     Rewinding {
       hidden = ImmutableSortedSet.copyOf(hidden);
     }
 
+    /** One that cannot catch up with later appends. */
+    Rewinding(
+        long from,
+        long position,
+        String revision,
+        Set<Long> hidden,
+        List<Long> carried,
+        boolean mayPublish,
+        boolean isWritten,
+        Optional<NightReply.RowsToCarry> rows) {
+      this(from, position, revision, hidden, carried, mayPublish, isWritten, rows, 0);
+    }
+
     Rewinding written(Set<Long> replaced) {
       return new Rewinding(
-          from, position, revision, Sets.union(hidden, replaced), carried, mayPublish, true, rows);
+          from,
+          position,
+          revision,
+          Sets.union(hidden, replaced),
+          carried,
+          mayPublish,
+          true,
+          rows,
+          copiedThrough);
     }
 
     Rewinding carrying(long write, boolean isAllowed, Optional<NightReply.RowsToCarry> asRows) {
@@ -59,7 +82,8 @@ record NameDraft(String name, String state, List<NameWrite> writes, Optional<Rew
           Stream.concat(carried.stream(), Stream.of(write)).toList(),
           mayPublish && isAllowed,
           true,
-          asRows.or(() -> rows));
+          asRows.or(() -> rows),
+          copiedThrough);
     }
   }
 

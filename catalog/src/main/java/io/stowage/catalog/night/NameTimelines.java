@@ -52,12 +52,59 @@ record NameTimelines(NightStore store, Namespace published) {
     Optional<NameWrite> last = store.lastWrite(name);
     if (!write.step().equals(StepId.NOBODY)) {
       add(name, write);
-    } else if (last.filter(it -> it.step().equals(StepId.NOBODY) && it.original().isEmpty())
-        .isPresent()) {
-      store.put(name, last.get().then(write));
+    } else if (last.filter(it -> mayJoin(name, it, write)).isPresent()) {
+      NameWrite joined = last.get().then(write);
+      store.put(name, joined);
+      store
+          .writeBefore(name, joined.at())
+          .filter(it -> isCareful() && mayJoin(name, it, joined))
+          .ifPresent(
+              earlier -> {
+                store.remove(name, joined);
+                store.put(name, earlier.then(joined));
+              });
     } else if (last.isPresent()) {
       add(name, write);
     }
+  }
+
+  /**
+   * Writes outside nights share an entry. But a mend must be able to tell the appends that have
+   * come since its plan, so those join neither an edit nor the end of a timeline that is copied.
+   */
+  private boolean mayJoin(String name, NameWrite first, NameWrite next) {
+    return first.step().equals(StepId.NOBODY)
+        && first.original().isEmpty()
+        && !(isCareful()
+            && next.onlyAppends()
+            && (!first.onlyAppends() || store.copiedThrough(name) == first.at()));
+  }
+
+  /** Whether the name has at most been appended to, since a revision that had a position. */
+  boolean isOnlyAppendedTo(String name, long position, String revision) {
+    if (revision.equals(revisionOf(name))) {
+      return true;
+    }
+    List<NameWrite> since =
+        !isCareful() || position == NameWrite.END
+            ? List.of()
+            : read(name, position).stream().dropWhile(it -> !it.wasLastAt(revision)).toList();
+    return !since.isEmpty()
+        && since.stream()
+            .allMatch(it -> it.onlyAppends() || NameWrite.revisionOf(List.of(it)).equals(revision));
+  }
+
+  /** Keeps later appends out of the last entry, and returns its position. */
+  long noteCopied(String name) {
+    long last = store.lastWrite(name).map(NameWrite::at).orElse(0L);
+    if (last != 0) {
+      store.putCopiedThrough(name, last);
+    }
+    return last;
+  }
+
+  private boolean isCareful() {
+    return published.objects().mendsCarefully();
   }
 
   /** Gives a timeline another end. {@code found} is the state that was published until now. */
@@ -65,6 +112,10 @@ record NameTimelines(NightStore store, Namespace published) {
     unlisted(name, found).ifPresent(gap -> store.put(name, gap));
     store.writes(name, from).toList().forEach(old -> store.remove(name, old));
     writes.forEach(write -> add(name, write));
+    // The next mend must keep what this one has kept.
+    store.redesigns(0, name).stream()
+        .filter(it -> it.at() > from)
+        .forEach(it -> store.put(0, it.placedAt(published.objects().sequence().getAsLong())));
   }
 
   /** The position after each is left for a write that goes unlisted. */

@@ -106,8 +106,13 @@ public record NightCallProcessor(
       }
       case NightCall.Rewind rewind -> branch(rewind.name(), scope).rewind(rewind);
       case NightCall.Carry carry -> {
-        return branch(carry.name(), scope).carry(carry);
+        return new WriteCarrier(branch(carry.name(), scope)).carry(carry);
       }
+      case NightCall.FindMisfits _ -> {
+        var branch = new NightBranch(timelines(), workspaces.namespaceOf(scope), user);
+        return new NightReply.Misfits(new DesignCarrier(branch).findMisfits());
+      }
+      case NightCall.Refit(String name) -> new DesignCarrier(branch(name, scope)).refit(name);
     }
     return NightReply.DONE;
   }
@@ -283,7 +288,8 @@ public record NightCallProcessor(
       case NightCall.CanCarry can ->
           Suppliers.ofInstance(
               new NightReply.Verdict(
-                  mayKnow(can.name()) && branch(can.name(), SessionScope.NONE).canCarry(can)));
+                  mayKnow(can.name())
+                      && new WriteCarrier(branch(can.name(), SessionScope.NONE)).canCarry(can)));
     };
   }
 
@@ -322,18 +328,7 @@ public record NightCallProcessor(
     return new NightReply.NameTimeline(
         name,
         state,
-        timelines().read(name, since).stream()
-            .map(
-                it ->
-                    new NameWrite(
-                        it.at(),
-                        it.author(),
-                        it.states(),
-                        it.extent(),
-                        it.units(),
-                        it.original(),
-                        ByteString.EMPTY))
-            .toList());
+        timelines().read(name, since).stream().map(it -> it.replacing(ByteString.EMPTY)).toList());
   }
 
   /** Whether the user may use the object, or if there is none, has had a night write the name. */

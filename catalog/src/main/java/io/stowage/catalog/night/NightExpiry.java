@@ -90,6 +90,7 @@ record NightExpiry(NightStore store, CatalogTime now, boolean isAgreed) {
           .toList()
           .forEach(write -> store.remove(name, write));
       store.forgetWriter(night, name);
+      store.forgetIfUnwritten(name);
     }
     store.setHalfRemoved(night, names.size() == left);
   }

@@ -111,6 +111,8 @@ public final class NightRecorder {
     Optional<WriteExtent> extent = TableUnits.extentOf(change, version.map(TableVersion::table));
     if (extent.isEmpty()) {
       changing.remove(name);
+      new AttributeRecorder(store, names, job)
+          .noteRedesign(name, change, version.orElseThrow().table());
     } else if (isOfInterest(job, name)) {
       TouchedUnits units =
           extent.get() == WriteExtent.DEFINITION
@@ -131,7 +133,8 @@ public final class NightRecorder {
           .transaction()
           .ifPresent(
               open -> {
-                new NightBranch(timelines, names, job.submission().principal()).prepareToPublish();
+                new BranchPublisher(new NightBranch(timelines, names, job.submission().principal()))
+                    .prepareToPublish();
                 store
                     .drafts(open.workspace().number())
                     .forEach(
@@ -196,7 +199,14 @@ public final class NightRecorder {
             : new PrivateCopyEditor(
                     workspaces.namespaceOf(job.submission()), job.submission().principal())
                 .definitionOf(name);
-    return new JobEffects.ComingChange(timelines.stateOf(name), extent, units, definition, moves);
+    Namespace names = workspaces.namespaceOf(job.submission());
+    return new JobEffects.ComingChange(
+        timelines.stateOf(name),
+        extent,
+        units,
+        definition,
+        moves,
+        names.objects().tables().table(names.keyOf(name)));
   }
 
   /** An export belongs to its night from before it appears. */

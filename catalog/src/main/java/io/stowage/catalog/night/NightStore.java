@@ -13,12 +13,15 @@ import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.schema.ObjectAttribute;
 import io.stowage.catalog.time.Expiry;
 import io.stowage.model.access.UserIdentity;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /** Stores nights, their steps and the timelines of names, all outside the heap. */
@@ -37,6 +40,11 @@ public final class NightStore {
   private static final ProtoCodec<DraftResult, NightsProto.DraftResult> RESULT =
       new ProtoCodec<>(DraftResult.class, NightsProto.DraftResult.getDefaultInstance());
 
+  private static final ProtoCodec<AttributeRecord, NightsProto.AttributeRecord> ATTRIBUTE =
+      new ProtoCodec<>(AttributeRecord.class, NightsProto.AttributeRecord.getDefaultInstance());
+  private static final ProtoCodec<Redesign, NightsProto.Redesign> REDESIGN =
+      new ProtoCodec<>(Redesign.class, NightsProto.Redesign.getDefaultInstance());
+
   private static final PageKey NIGHTS = PageKey.section('N');
   private static final PageKey BY_NAME = PageKey.section('U');
   private static final PageKey LIVE_BY_AGE = PageKey.section('A');
@@ -48,6 +56,9 @@ public final class NightStore {
   private static final PageKey DRAFTS = PageKey.section('D');
   private static final PageKey BYTES = PageKey.section('B');
   private static final PageKey HALF_REMOVED = PageKey.section('H');
+  private static final PageKey ATTRIBUTES = PageKey.section('G');
+  private static final PageKey REDESIGNS = PageKey.section('L');
+  private static final PageKey COPIED_THROUGH = PageKey.section('C');
   private static final int PAGE_BYTES = 2 << 20;
 
   private PagedSortedMap pages;
@@ -109,6 +120,11 @@ public final class NightStore {
     return get(STEPS.and(id.night()).and(id.step()), STEP);
   }
 
+  /** Whether the night's files no longer have the step. */
+  boolean isWithdrawn(StepId id) {
+    return step(id).filter(it -> it.progress().state().equals("withdrawn")).isPresent();
+  }
+
   List<NightStep> steps(long night, long first, int limit) {
     List<NightStep> page = new ArrayList<>();
     var entries = pages.between(STEPS.and(night).and(first), STEPS.and(night).end()).iterator();
@@ -158,10 +174,11 @@ public final class NightStore {
     return pages.get(bytesKeyOf(user)).map(NightStore::numberIn).orElse(0L);
   }
 
-  /** Removes up to so many of a night's steps and scripts, and returns their number. */
+  /** Removes up to so many of a night's steps, scripts and attributes, and returns their number. */
   long removeSteps(long night, long most) {
     long removed = clear(STEPS.and(night), most);
-    return removed + clear(SCRIPTS.and(night), most - removed);
+    removed += clear(SCRIPTS.and(night), most - removed);
+    return removed + clear(ATTRIBUTES.and(night), most - removed);
   }
 
   /** An expired night of which more than the name is left. */
@@ -193,6 +210,28 @@ public final class NightStore {
 
   Optional<NameWrite> lastWrite(String name) {
     return decode(pages.descendingUnder(WRITES.and(name)), WRITE).findFirst();
+  }
+
+  Optional<NameWrite> writeBefore(String name, long position) {
+    return decode(pages.descendingUnder(WRITES.and(name)), WRITE)
+        .filter(write -> write.at() < position)
+        .findFirst();
+  }
+
+  long copiedThrough(String name) {
+    return pages.get(COPIED_THROUGH.and(name)).map(NightStore::numberIn).orElse(0L);
+  }
+
+  void putCopiedThrough(String name, long position) {
+    pages.put(COPIED_THROUGH.and(name), Longs.toByteArray(position));
+  }
+
+  /** Removes what is stored beside a timeline, if that is empty. */
+  void forgetIfUnwritten(String name) {
+    if (lastWrite(name).isEmpty()) {
+      pages.remove(COPIED_THROUGH.and(name));
+      clear(REDESIGNS.and(name), Long.MAX_VALUE);
+    }
   }
 
   void put(String name, NameWrite write) {
@@ -236,6 +275,48 @@ public final class NightStore {
     pages.put(resultKeyOf(transaction, result.step()), RESULT.encode(result));
   }
 
+  /** As a transaction sees it. Here and below, the number 0 stands for what is published. */
+  Optional<AttributeRecord> attribute(
+      long transaction, long night, long object, ObjectAttribute attribute) {
+    return get(keyOf(transaction, night, object, attribute), ATTRIBUTE)
+        .or(() -> get(keyOf(0, night, object, attribute), ATTRIBUTE));
+  }
+
+  List<AttributeRecord> attributes(long transaction, long night, long object) {
+    Map<ObjectAttribute, AttributeRecord> latest = new LinkedHashMap<>();
+    Stream.of(0L, transaction)
+        .distinct()
+        .flatMap(each -> decode(pages.under(attributesOf(each).and(night).and(object)), ATTRIBUTE))
+        .forEach(record -> latest.put(record.attribute(), record));
+    return List.copyOf(latest.values());
+  }
+
+  void put(long transaction, AttributeRecord record) {
+    pages.put(
+        keyOf(transaction, record.night(), record.object(), record.attribute()),
+        ATTRIBUTE.encode(record));
+  }
+
+  List<Redesign> redesigns(long transaction, String table) {
+    return decode(pages.under(redesignsOf(transaction).and(table)), REDESIGN).toList();
+  }
+
+  void put(long transaction, Redesign redesign) {
+    pages.put(keyOf(transaction, redesign), REDESIGN.encode(redesign));
+  }
+
+  void forgetDraftOf(long transaction, Redesign redesign) {
+    pages.remove(keyOf(transaction, redesign));
+  }
+
+  /** Publishes the attributes and redesigns of a transaction that has just committed. */
+  void noteCommitted(long transaction, LongSupplier sequence) {
+    decode(pages.under(attributesOf(transaction)), ATTRIBUTE).toList().forEach(it -> put(0, it));
+    decode(pages.under(redesignsOf(transaction)), REDESIGN).toList().stream()
+        .filter(it -> lastWrite(it.table()).isPresent())
+        .forEach(it -> put(0, it.placedAt(sequence.getAsLong())));
+  }
+
   /** Forgets what a transaction has not published. */
   public void noteClosed(long transaction) {
     clear(DRAFTS.and(transaction), Long.MAX_VALUE);
@@ -263,6 +344,32 @@ public final class NightStore {
 
   private static PageKey keyOf(UserIdentity user) {
     return BY_NAME.and(user.name()).and(user.since());
+  }
+
+  private static PageKey keyOf(
+      long transaction, long night, long object, ObjectAttribute attribute) {
+    return attributesOf(transaction)
+        .and(night)
+        .and(object)
+        .and(attribute.kind().name())
+        .and(attribute.subject())
+        .and(attribute.since())
+        .and(attribute.privilege());
+  }
+
+  private static PageKey keyOf(long transaction, Redesign redesign) {
+    return redesignsOf(transaction)
+        .and(redesign.table())
+        .and(redesign.part().kind().name())
+        .and(redesign.part().name());
+  }
+
+  private static PageKey attributesOf(long transaction) {
+    return transaction == 0 ? ATTRIBUTES : DRAFTS.and(transaction).and(2);
+  }
+
+  private static PageKey redesignsOf(long transaction) {
+    return transaction == 0 ? REDESIGNS : DRAFTS.and(transaction).and(3);
   }
 
   private static PageKey bytesKeyOf(UserIdentity user) {

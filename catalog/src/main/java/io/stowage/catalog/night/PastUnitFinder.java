@@ -49,10 +49,6 @@ final class PastUnitFinder {
       return Optional.of(new FoundFiles(rest, sources))
           .filter(_ -> rest.size() + taken.size() == files.size());
     }
-
-    boolean fit(TableVersion version) {
-      return sources.stream().allMatch(source -> VersionSplicer.fit(source.version(), version));
-    }
   }
 
   private final List<NameWrite> writes;
@@ -103,6 +99,10 @@ final class PastUnitFinder {
                 : state.isEmpty()
                     ? Optional.empty()
                     : published.find(NameWrite.idIn(state), state));
+  }
+
+  boolean fit(FoundFiles found, TableVersion version) {
+    return found.sources.stream().allMatch(source -> splicer.fit(source.version(), version));
   }
 
   /** Whether the timeline's units are those of this version too. */

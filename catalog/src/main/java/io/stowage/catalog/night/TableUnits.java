@@ -54,12 +54,15 @@ record TableUnits(CatalogObjects objects) {
     long declaredAt = table.map(Table::layoutVersion).orElse(0L);
     return write -> {
       TouchedUnits units = write.units();
-      return write.with(
-          units.scheme() == spelling
-                  && declaredAt < write.author().doneAt()
-                  && declaredAt < write.at()
-              ? new TouchedUnits(scheme, units.added(), units.edited(), units.fresh())
-              : units.under(scheme));
+      if (units.scheme() == scheme
+          || (units.scheme() == spelling && declaredAt < write.author().doneAt())) {
+        return write.with(new TouchedUnits(scheme, units.added(), units.edited(), units.fresh()));
+      }
+      // The subpartition that it has replaced is none of the present ones.
+      return (areExact() && write.extent() == WriteExtent.SUBPARTITION
+              ? write.with(WriteExtent.EDIT)
+              : write)
+          .with(units.under(scheme));
     };
   }
 

@@ -22,6 +22,8 @@ import java.util.stream.Stream;
  *     it replaced
  * @param original the published states between which it was made, if a mend has carried it over
  * @param replacedDefinition of the view or schema that had the name, since no history keeps that
+ * @param changesConstraints whether a replacement has left the table with other keys, CHECKs or
+ *     indexes, which the next one inherits
  */
 public record NameWrite(
     long at,
@@ -30,7 +32,8 @@ public record NameWrite(
     WriteExtent extent,
     TouchedUnits units,
     Optional<StateChange> original,
-    ByteString replacedDefinition) {
+    ByteString replacedDefinition,
+    boolean changesConstraints) {
   /** The position after all writes. */
   public static final long END = Long.MAX_VALUE;
 
@@ -42,6 +45,17 @@ public record NameWrite(
 
   /** The states on both sides of a write. */
   public record StateChange(String before, String after) {}
+
+  public NameWrite(
+      long at,
+      WriteAuthor author,
+      StateChange states,
+      WriteExtent extent,
+      TouchedUnits units,
+      Optional<StateChange> original,
+      ByteString replacedDefinition) {
+    this(at, author, states, extent, units, original, replacedDefinition, false);
+  }
 
   /** The first part of a state, which is the id of its object if it tells that. */
   public static long idIn(String state) {
@@ -56,6 +70,11 @@ public record NameWrite(
   /** A text that changes whenever a timeline does. */
   public static String revisionOf(List<NameWrite> timeline) {
     return timeline.isEmpty() ? "none" : timeline.getLast().at + ":" + timeline.getLast().after();
+  }
+
+  /** Whether it was the last write at a revision, although others may have joined it since. */
+  public boolean wasLastAt(String revision) {
+    return revision.startsWith(at + ":");
   }
 
   public String before() {
@@ -80,25 +99,50 @@ public record NameWrite(
     return extent == WriteExtent.OBJECT || extent == WriteExtent.DEFINITION;
   }
 
+  /** Whether it has done nothing but add rows. */
+  public boolean onlyAppends() {
+    return extent == WriteExtent.APPEND && units.edited().isEmpty();
+  }
+
+  public NameWrite changingConstraints(boolean isSo) {
+    return new NameWrite(at, author, states, extent, units, original, replacedDefinition, isSo);
+  }
+
+  public NameWrite with(WriteExtent other) {
+    return new NameWrite(
+        at, author, states, other, units, original, replacedDefinition, changesConstraints);
+  }
+
   public NameWrite placedAt(long other) {
-    return new NameWrite(other, author, states, extent, units, original, replacedDefinition);
+    return new NameWrite(
+        other, author, states, extent, units, original, replacedDefinition, changesConstraints);
   }
 
   public NameWrite between(String before, String after) {
     return new NameWrite(
-        at, author, new StateChange(before, after), extent, units, original, replacedDefinition);
+        at,
+        author,
+        new StateChange(before, after),
+        extent,
+        units,
+        original,
+        replacedDefinition,
+        changesConstraints);
   }
 
   public NameWrite replacing(ByteString definition) {
-    return new NameWrite(at, author, states, extent, units, original, definition);
+    return new NameWrite(
+        at, author, states, extent, units, original, definition, changesConstraints);
   }
 
   public NameWrite with(TouchedUnits other) {
-    return new NameWrite(at, author, states, extent, other, original, replacedDefinition);
+    return new NameWrite(
+        at, author, states, extent, other, original, replacedDefinition, changesConstraints);
   }
 
   public NameWrite with(WriteAuthor other) {
-    return new NameWrite(at, other, states, extent, units, original, replacedDefinition);
+    return new NameWrite(
+        at, other, states, extent, units, original, replacedDefinition, changesConstraints);
   }
 
   /** One write with the effect of this and the next. */
@@ -110,7 +154,8 @@ public record NameWrite(
         extentWith(next),
         units.then(next.units),
         Optional.empty(),
-        replacedDefinition);
+        replacedDefinition,
+        changesConstraints || next.changesConstraints);
   }
 
   private WriteExtent extentWith(NameWrite next) {

@@ -54,6 +54,14 @@ public sealed interface NightCall {
    */
   record Carry(String name, List<Long> writes, boolean movesRows) implements BranchChange {}
 
+  /** Asks which tables of the branch lack a layout that somebody has given them since. */
+  record FindMisfits() implements BranchChange {}
+
+  /**
+   * Gives such a table that layout and no rows. The caller must have saved those, and inserts them.
+   */
+  record Refit(String name) implements BranchChange {}
+
   /** The user's night of this name, and her others that have run one of its files or of these. */
   record FindSeries(String name, List<Long> files) implements NightCall {}
 

@@ -26,5 +26,7 @@ public sealed interface NightReply {
    */
   record RowsToCarry(long write, long before, long after) implements NightReply {}
 
+  record Misfits(List<String> tables) implements NightReply {}
+
   record CarryRefused(long write) implements NightReply {}
 }

@@ -70,6 +70,11 @@ public record CatalogObjects(
         : directory.put(scopedName, hasIds() ? directory.nextId() : ObjectIds.NONE);
   }
 
+  /** See {@link SoftwareRelease#CAREFUL_MENDS_VERSION}. */
+  public boolean mendsCarefully() {
+    return clusterVersion.getAsInt() >= SoftwareRelease.CAREFUL_MENDS_VERSION;
+  }
+
   boolean hasUserSchemas() {
     return clusterVersion.getAsInt() >= SoftwareRelease.USER_SCHEMAS_VERSION;
   }

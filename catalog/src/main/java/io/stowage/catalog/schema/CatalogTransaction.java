@@ -90,6 +90,7 @@ public record CatalogTransaction(
               objects.stateOf(committed).filter(_ -> !belongsToReplacedUser(committed)),
               versionOf(name).map(version -> new Draft.Origin(name, version, Optional.empty())),
               Optional.empty(),
+              false,
               false);
       workspace.put(objects.tracking().begin(draft, objects));
     }
@@ -361,8 +362,9 @@ public record CatalogTransaction(
         && !lacksOnlyPlainIndexes(name)
         && !(now.isPresent()
             && then.filter(now.get()::differsOnlyInRowsFrom).isPresent()
-            && workspace.hasOrigin(name)
-            && !(objects.findsAllConflicts() && meansAnotherObject(name)));
+            && (draftOf(name).mended()
+                || (workspace.hasOrigin(name)
+                    && !(objects.findsAllConflicts() && meansAnotherObject(name)))));
   }
 
   /**

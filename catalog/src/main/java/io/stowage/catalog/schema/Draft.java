@@ -16,13 +16,16 @@ import java.util.Optional;
  * @param ancestor present only in logs of cluster version 5
  * @param patched whether a patch, a CLONE or a RESTORE has kept old files in the copy, as a part of
  *     its own output
+ * @param mended whether a night's record, and not COMMIT, judges the changes that others make to
+ *     the rows meanwhile
  */
 public record Draft(
     String name,
     Optional<ObjectState> replaced,
     Optional<Origin> origin,
     Optional<Ancestor> ancestor,
-    boolean patched) {
+    boolean patched,
+    boolean mended) {
   /**
    * The table that a copy was made from. It has another name if the transaction renamed it.
    *
@@ -50,18 +53,22 @@ public record Draft(
   }
 
   Draft withOrigin(Optional<Origin> other) {
-    return new Draft(name, replaced, other, ancestor, patched);
+    return new Draft(name, replaced, other, ancestor, patched, mended);
   }
 
   public Draft withAncestor(Optional<Ancestor> other) {
-    return new Draft(name, replaced, origin, other, patched);
+    return new Draft(name, replaced, origin, other, patched, mended);
   }
 
   Draft withReplaced(Optional<ObjectState> other) {
-    return new Draft(name, other, origin, ancestor, patched);
+    return new Draft(name, other, origin, ancestor, patched, mended);
+  }
+
+  Draft asMended() {
+    return new Draft(name, replaced, origin, ancestor, patched, true);
   }
 
   Draft withPatched(boolean other) {
-    return new Draft(name, replaced, origin, ancestor, other);
+    return new Draft(name, replaced, origin, ancestor, other, mended);
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.catalog.schema;
 
+import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.model.schema.ObjectIds;
@@ -8,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -95,6 +97,24 @@ public record ObjectDefinition(
     comments.forEach(
         (column, text) -> newName.apply(column).ifPresent(name -> kept.put(name, text)));
     return new ObjectDefinition(key, view, kept, inputIds, columnIds, firstVersion, history);
+  }
+
+  /** With the ids and comments that another has for these columns, where this one lacks them. */
+  ObjectDefinition withColumnsOf(ObjectDefinition other, List<String> columns) {
+    Function<ColumnIds.ColumnId, Optional<String>> present = columnIds.presentNames();
+    Function<String, ColumnIds.ColumnId> ids = other.columnIds.ids();
+    Set<String> wanted = Set.copyOf(columns);
+    List<ColumnIds.NamedId> revived =
+        Stream.concat(
+                columns.stream().map(column -> new ColumnIds.NamedId(ids.apply(column), column)),
+                other.columnIds.older().stream().filter(it -> wanted.contains(it.name())))
+            .distinct()
+            .filter(it -> present.apply(it.id()).isEmpty())
+            .toList();
+    Map<String, String> all = new TreeMap<>(Maps.filterKeys(other.comments, wanted::contains));
+    all.putAll(comments);
+    return new ObjectDefinition(
+        key, view, all, inputIds, columnIds.with(revived), firstVersion, history);
   }
 
   ObjectDefinition copiedTo(String otherKey, String name) {

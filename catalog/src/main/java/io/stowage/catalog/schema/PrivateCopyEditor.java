@@ -14,11 +14,15 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.View;
+import io.stowage.model.type.DataType;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -110,6 +114,13 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
     transaction().noteDrop(name);
   }
 
+  /**
+   * Others' changes of rows no longer fail the transaction. The caller must check them at COMMIT.
+   */
+  public void tolerateRowChanges(String name) {
+    transaction().workspace().put(transaction().draftOf(name).asMended());
+  }
+
   public void remove(String name) {
     takeOver(name);
     objects().remove(names.keyOf(name));
@@ -126,6 +137,7 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
     } else if (names.has(name)) {
       String key = names.keyOf(name);
       ObjectDefinition own = objects().definitions().of(key);
+      List<Field> columns = objects().tables().table(key).map(Table::fields).orElse(List.of());
       objects()
           .tables()
           .table(published)
@@ -144,6 +156,34 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
                     theirs.columnIds(),
                     theirs.firstVersion(),
                     own.history()));
+      }
+      reviveColumns(name, columns);
+    }
+  }
+
+  /**
+   * A column that the copy has just got is the published one of its name and type, if the copy had
+   * lost that. So it gets that one's comment, and the views over it.
+   */
+  public void reviveColumns(String name, List<Field> former) {
+    String key = names.keyOf(name);
+    String published = StorageKeys.of(0, names.idOf(name));
+    Optional<Table> own = objects().tables().table(key);
+    Optional<Table> theirs = objects().tables().table(published);
+    if (objects().mendsCarefully() && own.isPresent() && theirs.isPresent()) {
+      Map<String, DataType> types = new HashMap<>();
+      theirs.get().fields().forEach(field -> types.put(field.name(), field.type()));
+      former.forEach(field -> types.remove(field.name()));
+      ObjectDefinition before = objects().definitions().of(key);
+      ObjectDefinition after =
+          before.withColumnsOf(
+              objects().definitions().of(published),
+              own.get().fields().stream()
+                  .filter(field -> field.type().equals(types.get(field.name())))
+                  .map(Field::name)
+                  .toList());
+      if (!after.equals(before)) {
+        objects().definitions().put(after);
       }
     }
   }
@@ -304,8 +344,25 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
         .equals(objects().stateOf(objects().keyOf(name)).map(ObjectState::attributes));
   }
 
-  /** Throws if a view has lost a column that one of some published views uses. */
+  /** Throws if a table or a view has lost a column that one of some published views uses. */
   public void requireColumnsFor(String name, Predicate<String> readers) {
+    if (objects().mendsCarefully() && objects().tables().table(names.keyOf(name)).isPresent()) {
+      for (View reader : names.viewsReading(name)) {
+        if (reader.lacksUsedColumn()
+            && !reader.isFunction()
+            && readers.test(reader.name())
+            && names
+                .published()
+                .storedQuery(reader.name())
+                .filter(it -> !it.lacksUsedColumn())
+                .isPresent()) {
+          throw new StowageException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "table \"%s\" would lose a column that \"%s\" reads; drop that view first"
+                  .formatted(name, reader.name()));
+        }
+      }
+    }
     Optional<View> view = names.view(name).filter(it -> !it.isFunction());
     for (View reader : view.isEmpty() ? List.<View>of() : names.viewsReading(name)) {
       if (readers.test(reader.name())

@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Stores the open workspaces. A workspace lives no longer than its coordinator's incarnation. */
 public final class WorkspaceRegistry {
@@ -95,6 +96,13 @@ public final class WorkspaceRegistry {
   /** Whether an open transaction has changed the object of this name. */
   public boolean isDrafted(String name) {
     return !draftersOf(name).isEmpty();
+  }
+
+  /** Whether the branch of a mend has put the object with this name back. */
+  public boolean isBeingMended(String name) {
+    return byNumber.values().stream()
+        .flatMap(workspace -> Stream.ofNullable(workspace.drafts.get(name)))
+        .anyMatch(Draft::mended);
   }
 
   /** The numbers of those transactions. */

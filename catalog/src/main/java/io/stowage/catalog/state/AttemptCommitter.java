@@ -299,6 +299,14 @@ final class AttemptCommitter {
 
   /** A split would fail such a transaction. The system's own can be tried again later instead. */
   private void requireNoTransactionOver(String table, JobRecord job, TableChange change) {
+    // A mend must be able to tell the files that have been appended since it began.
+    if (change instanceof TableChange.Compact
+        && job.submission().principal().equals(UserIdentity.SYSTEM)
+        && workspaces.isBeingMended(table)) {
+      throw new StowageException(
+          SqlState.OBJECT_IN_USE,
+          "a night is mending table \"%s\", so it will be compacted later".formatted(table));
+    }
     if (change instanceof TableChange.Rewrite
         && job.submission().principal().equals(UserIdentity.SYSTEM)
         && nodes.clusterVersion() >= SoftwareRelease.COMMIT_CONFLICTS_VERSION

@@ -12,6 +12,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.KeyHolder;
+import io.stowage.catalog.night.AttributeRecorder;
 import io.stowage.catalog.night.NightRecorder;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.replay.VersionFiveKeys;
@@ -249,8 +250,10 @@ final class JobIntake {
     jobStore.update(receipted);
     Runnable noteInAudit = audit.prepareForCommand(job, command, names, now);
     nights.beforeCommand(receipted, command);
+    Runnable noteInNight = new AttributeRecorder(nights.store(), names, job).prepareFor(command);
     new SchemaCommandExecutor(names, job.submission().principal(), quotas::requireRoomToShare)
         .execute(command);
+    noteInNight.run();
     noteInAudit.run();
   }
 
@@ -271,10 +274,13 @@ final class JobIntake {
             () -> jobStore.unfinished().stream(),
             (other, reason) -> ender.endFromAfar(other, JobState.CANCELLED, reason, used, now));
 
+    Runnable noteInNight =
+        new AttributeRecorder(nights.store(), editor.names(), job).prepareFor(accessCommand);
     editor
         .onKeys(accessCommand, command -> executor.requireAllowed(command, job))
         .ifPresent(
             command -> users.withoutOwnConflict(command, () -> executor.execute(command, job)));
+    noteInNight.run();
     if (accessCommand instanceof AccessCommand.SetAuditRetention(OptionalLong millis)) {
       audit.log().setRetention(millis);
     }

@@ -109,6 +109,10 @@ public final class TableMetadataStore {
     kept.packSome(capacity == 0 ? Long.MAX_VALUE : capacity / UNPACKED_SHARE_OF_CAPACITY);
   }
 
+  int clusterVersion() {
+    return clusterVersion.getAsInt();
+  }
+
   public NextVersionBuilder nextVersions() {
     return new NextVersionBuilder(this, nameOf, clusterVersion);
   }

@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.LiveRowsId;
@@ -12,6 +13,7 @@ import io.stowage.model.table.TableConstraint;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.Value;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -40,11 +42,18 @@ public record VersionSplicer(TableMetadataStore tables) {
   }
 
   /** Whether the files of one version can be a part of the other. */
-  public static boolean fit(TableVersion one, TableVersion other) {
-    return one.table().fields().equals(other.table().fields())
+  public boolean fit(TableVersion one, TableVersion other) {
+    return fieldsOf(one).equals(fieldsOf(other))
         && one.table().layout().equals(other.table().layout())
         && one.formerCuts().equals(other.formerCuts())
         && enforcedOf(other).equals(enforcedOf(one));
+  }
+
+  /** A CREATE INDEX spells out the ids that the fields have anyway. */
+  private List<Field> fieldsOf(TableVersion version) {
+    return tables.clusterVersion() >= SoftwareRelease.CAREFUL_MENDS_VERSION
+        ? Field.identified(version.table().fields())
+        : version.table().fields();
   }
 
   private static List<TableConstraint> enforcedOf(TableVersion version) {

@@ -99,6 +99,7 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
       branch.prepare(
           current.job().settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
       call(branch, batch.last());
+      refit(branch);
       branch.commit();
       return;
     } catch (SQLException e) {
@@ -150,6 +151,17 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
                     writes.subList(writes.indexOf(rows.write()) + 1, writes.size()),
                     movesRows));
       }
+    }
+  }
+
+  /** Moves the rows of the tables that were put back into the layouts that they have by now. */
+  private static void refit(RetryingJobSubmitter.Branch branch) throws SQLException {
+    String saved = "pg_temp." + SqlIdentifiers.quote("rows of a mend");
+    for (String table : ((NightReply.Misfits) branch.call(new NightCall.FindMisfits())).tables()) {
+      branch.execute("CREATE TABLE %s AS TABLE %s".formatted(saved, qualified(table)));
+      var _ = branch.call(new NightCall.Refit(table));
+      branch.execute("INSERT INTO %s TABLE %s".formatted(qualified(table), saved));
+      branch.execute("DROP TABLE " + saved);
     }
   }
 

@@ -253,16 +253,19 @@ record NameReplay(WantedTimeline timeline, NightSeries series, MendDecisions dec
             .findFirst()
             .filter(timeline::runs);
     Optional<NameWrite> old = first.flatMap(WantedTimeline.Slot::write);
+    // A replacement inherits the constraints that it finds.
     boolean keepsDefinition =
-        rest.stream()
-            .flatMap(slot -> slot.write().stream())
-            .allMatch(
-                it ->
-                    it.extent() != WriteExtent.DEFINITION
-                        && !it.after().isEmpty()
-                        && NameWrite.idIn(it.after()) == NameWrite.idIn(timeline.present)
-                        && (it.before().isEmpty()
-                            || NameWrite.idIn(it.before()) == NameWrite.idIn(timeline.present)));
+        rest.stream().noneMatch(timeline::undoesConstraints)
+            && rest.stream()
+                .flatMap(slot -> slot.write().stream())
+                .allMatch(
+                    it ->
+                        it.extent() != WriteExtent.DEFINITION
+                            && !it.after().isEmpty()
+                            && NameWrite.idIn(it.after()) == NameWrite.idIn(timeline.present)
+                            && (it.before().isEmpty()
+                                || NameWrite.idIn(it.before())
+                                    == NameWrite.idIn(timeline.present)));
     boolean overwrites =
         first
             .flatMap(WantedTimeline.Slot::step)

@@ -284,6 +284,12 @@ final class WantedTimeline {
     return slot.step.filter(decisions::runs).isPresent();
   }
 
+  /** Whether it is that of a corrected replacement, which has left the table other constraints. */
+  boolean undoesConstraints(Slot slot) {
+    return slot.author == Author.UNDONE
+        && slot.write.filter(NameWrite::changesConstraints).isPresent();
+  }
+
   /** Whether a slot may change more than rows. */
   boolean redefines(Slot slot) {
     return slot.write
@@ -313,7 +319,8 @@ final class WantedTimeline {
     }
     NameWrite write = slot.write.orElseThrow();
     List<Slot> before = slots.subList(0, point);
-    return before.stream().flatMap(it -> it.write.stream()).allMatch(it -> it.at() < write.at())
+    return before.stream().noneMatch(this::undoesConstraints)
+        && before.stream().flatMap(it -> it.write.stream()).allMatch(it -> it.at() < write.at())
         && ((write.redefines() && !mayBeRefresh(write))
             || before.reversed().stream()
                 .takeWhile(

@@ -8,6 +8,7 @@ import io.stowage.model.type.ValueTextFormat;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * A column of a table or of a result.
@@ -54,6 +55,13 @@ public record Field(
   /** Its identity, given its position in its table. */
   public FieldIdentity identityAt(int position) {
     return identity.orElseGet(() -> FieldIdentity.original(position));
+  }
+
+  /** A table's fields, each with the identity that it has there. */
+  public static List<Field> identified(List<Field> fields) {
+    return IntStream.range(0, fields.size())
+        .mapToObj(at -> fields.get(at).withIdentity(Optional.of(fields.get(at).identityAt(at))))
+        .toList();
   }
 
   /** The ids of a table's fields, or none if they are identified by position. */

@@ -147,6 +147,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which nights and the audit expire only by the majority's time. */
   public static final int AGREED_EXPIRY_VERSION = 9;
 
+  /**
+   * The cluster version from which a mend keeps others' grants, comments, layouts, indexes and
+   * views, and catches up with their appends.
+   */
+  public static final int CAREFUL_MENDS_VERSION = 9;
+
   private static final int VERSION = 9;
 
   public static final SoftwareRelease CURRENT =

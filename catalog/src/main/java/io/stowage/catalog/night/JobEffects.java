@@ -42,6 +42,7 @@ record JobEffects(
    * @param extent by the change alone, whatever statement has made it, or NONE in a COMMIT
    * @param moves whether an object that exists already gets or loses the name
    * @param table as the job has found it
+   * @param restored as in {@link NameWrite}
    */
   record ComingChange(
       String publishedState,
@@ -49,7 +50,12 @@ record JobEffects(
       TouchedUnits units,
       ByteString definition,
       boolean moves,
-      Optional<Table> table) {}
+      Optional<Table> table,
+      String restored) {
+    ComingChange restoring(String state) {
+      return new ComingChange(publishedState, extent, units, definition, moves, table, state);
+    }
+  }
 
   /**
    * Returns the step's result, with that of its earlier jobs in the transaction.
@@ -213,6 +219,7 @@ record JobEffects(
         },
         Optional.empty(),
         change.map(ComingChange::definition).orElse(ByteString.EMPTY),
+        change.map(ComingChange::restored).orElse(""),
         extent == WriteExtent.OBJECT
             && changesConstraints(name, change.flatMap(ComingChange::table)));
   }

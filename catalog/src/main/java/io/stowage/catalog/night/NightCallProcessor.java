@@ -87,12 +87,7 @@ public record NightCallProcessor(
                           step ->
                               store.put(
                                   put.step().night(),
-                                  new NightStep(
-                                      step.id(),
-                                      step.plan(),
-                                      step.progress(),
-                                      put.inputs(),
-                                      step.result()))));
+                                  step.with(put.inputs().at(Optional.empty())))));
       case NightCall.ReportRun report -> {
         Night night = running(report.run(), now);
         report.endings().forEach(ending -> end(new StepId(night.id(), ending.step()), ending, now));
@@ -105,6 +100,8 @@ public record NightCallProcessor(
         }
       }
       case NightCall.Rewind rewind -> branch(rewind.name(), scope).rewind(rewind);
+      case NightCall.ShowVersion show -> new BranchVersions(branch(show.name(), scope)).show(show);
+      case NightCall.KeepVersion(String name) -> new BranchVersions(branch(name, scope)).keep(name);
       case NightCall.Carry carry -> {
         return new WriteCarrier(branch(carry.name(), scope)).carry(carry);
       }
@@ -285,6 +282,18 @@ public record NightCallProcessor(
           Suppliers.ofInstance(
               new NightReply.Verdict(
                   mayKnow(can.name()) && branch(can.name(), SessionScope.NONE).canRewind(can)));
+      case NightCall.MayRead(String name) ->
+          Suppliers.ofInstance(
+              new NightReply.Verdict(
+                  mayKnow(name)
+                      && (!published().has(name)
+                          || ObjectNames.isSchema(name)
+                          || access().mayRead(user, published().keyOf(name)))));
+      case NightCall.CanShow can ->
+          Suppliers.ofInstance(
+              new NightReply.Verdict(
+                  mayKnow(can.name())
+                      && new BranchVersions(branch(can.name(), SessionScope.NONE)).canShow(can)));
       case NightCall.CanCarry can ->
           Suppliers.ofInstance(
               new NightReply.Verdict(

@@ -166,6 +166,7 @@ record WriteCarrier(NightBranch branch) {
                         unit -> !TouchedUnits.overlap(touched, Set.of(unit)))),
             isSame ? write.original() : write.original().or(() -> Optional.of(write.states())),
             isSame ? write.replacedDefinition() : ByteString.EMPTY,
+            "",
             write.changesConstraints());
     boolean isAllowed =
         (transfer.get().replaced.isEmpty() && transfer.get().files.files().isEmpty())

@@ -22,6 +22,7 @@ import java.util.stream.Stream;
  *     it replaced
  * @param original the published states between which it was made, if a mend has carried it over
  * @param replacedDefinition of the view or schema that had the name, since no history keeps that
+ * @param restored the state to which a RESTORE has taken the table back, or else empty
  * @param changesConstraints whether a replacement has left the table with other keys, CHECKs or
  *     indexes, which the next one inherits
  */
@@ -33,6 +34,7 @@ public record NameWrite(
     TouchedUnits units,
     Optional<StateChange> original,
     ByteString replacedDefinition,
+    String restored,
     boolean changesConstraints) {
   /** The position after all writes. */
   public static final long END = Long.MAX_VALUE;
@@ -46,6 +48,7 @@ public record NameWrite(
   /** The states on both sides of a write. */
   public record StateChange(String before, String after) {}
 
+  /** Any write but a RESTORE. */
   public NameWrite(
       long at,
       WriteAuthor author,
@@ -54,7 +57,7 @@ public record NameWrite(
       TouchedUnits units,
       Optional<StateChange> original,
       ByteString replacedDefinition) {
-    this(at, author, states, extent, units, original, replacedDefinition, false);
+    this(at, author, states, extent, units, original, replacedDefinition, "", false);
   }
 
   /** The first part of a state, which is the id of its object if it tells that. */
@@ -104,18 +107,30 @@ public record NameWrite(
     return extent == WriteExtent.APPEND && units.edited().isEmpty();
   }
 
-  public NameWrite changingConstraints(boolean isSo) {
-    return new NameWrite(at, author, states, extent, units, original, replacedDefinition, isSo);
-  }
-
   public NameWrite with(WriteExtent other) {
     return new NameWrite(
-        at, author, states, other, units, original, replacedDefinition, changesConstraints);
+        at,
+        author,
+        states,
+        other,
+        units,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   public NameWrite placedAt(long other) {
     return new NameWrite(
-        other, author, states, extent, units, original, replacedDefinition, changesConstraints);
+        other,
+        author,
+        states,
+        extent,
+        units,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   public NameWrite between(String before, String after) {
@@ -127,22 +142,39 @@ public record NameWrite(
         units,
         original,
         replacedDefinition,
+        restored,
         changesConstraints);
   }
 
   public NameWrite replacing(ByteString definition) {
     return new NameWrite(
-        at, author, states, extent, units, original, definition, changesConstraints);
+        at, author, states, extent, units, original, definition, restored, changesConstraints);
   }
 
   public NameWrite with(TouchedUnits other) {
     return new NameWrite(
-        at, author, states, extent, other, original, replacedDefinition, changesConstraints);
+        at,
+        author,
+        states,
+        extent,
+        other,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   public NameWrite with(WriteAuthor other) {
     return new NameWrite(
-        at, other, states, extent, units, original, replacedDefinition, changesConstraints);
+        at,
+        other,
+        states,
+        extent,
+        units,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   /** One write with the effect of this and the next. */
@@ -155,6 +187,7 @@ public record NameWrite(
         units.then(next.units),
         Optional.empty(),
         replacedDefinition,
+        next.restored.isEmpty() ? restored : next.restored,
         changesConstraints || next.changesConstraints);
   }
 

@@ -118,6 +118,8 @@ public final class NightRecorder {
     Optional<WriteExtent> extent = TableUnits.extentOf(change, version.map(TableVersion::table));
     if (extent.isEmpty()) {
       changing.remove(name);
+      new AttributeRecorder(store, names, job)
+          .noteRedesign(name, change, version.orElseThrow().table());
     } else if (isOfInterest(job, name)) {
       TouchedUnits units =
           extent.get() == WriteExtent.DEFINITION
@@ -141,7 +143,8 @@ public final class NightRecorder {
           .transaction()
           .ifPresent(
               open -> {
-                new NightBranch(timelines, names, job.submission().principal()).prepareToPublish();
+                new BranchPublisher(new NightBranch(timelines, names, job.submission().principal()))
+                    .prepareToPublish();
                 store
                     .drafts(open.workspace().number())
                     .forEach(
@@ -218,8 +221,15 @@ public final class NightRecorder {
             : new PrivateCopyEditor(
                     workspaces.namespaceOf(job.submission()), job.submission().principal())
                 .definitionOf(name);
+    Namespace names = workspaces.namespaceOf(job.submission());
     return new JobEffects.ComingChange(
-        timelines.stateOf(name), extent, units, definition, moves, "");
+        timelines.stateOf(name),
+        extent,
+        units,
+        definition,
+        moves,
+        names.objects().tables().table(names.keyOf(name)),
+        "");
   }
 
   /** An export belongs to its night from before it appears. */

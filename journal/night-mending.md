@@ -42,6 +42,9 @@ These other ways were reasoned, and not built.
 **Wrong guess: only the versions before a replayed edit are needed.** If Tuesday replaces the table, the mend publishes nothing under that name, but Tuesday's job may have read Monday's version. Three older tests showed that.
 The history then gets the interim version, and the present one again after it.
 
+`ReplayedNightsFuzzTest` runs single nights of a series again in any order, while they share a delivery table or file, others append, and history ends. Of 186 such runs on 30 seeds, 131 were mended and 55 were stale, and none left a wrong row.
+One of the stale ones had no need to be: the branch's copy had a stranger's later rows in another subpartition, so it was not kept. Those are now taken out of the interim version.
+
 ## Options
 These were reasoned, and not built.
 
@@ -93,11 +96,7 @@ They gave wrong rows with [a former view](bugs/night-former-view-hides-its-input
 The fuzzers should learn those shapes, above all views that are older than the night. Clones, truncates, constraints and swaps were right.
 A first fix ran a CASCADE again after any corrected view, and made a series with a work schema fail.
 
-These end as `failed`, where they should be mended or stale. Neither gave the exit code 0.
-- A table gets another name in a schema that the night drops (40001).
-- A series makes a table and a view of it, drops both by CASCADE, and has the view corrected (42703).
-
-Stale without need: any mend of a table before its DROP and UNDROP. Rows that others append to a source which the night alters are kept, but are no input of its earlier readers.
+Stale without need: any mend of a table before its DROP and UNDROP. So is a night that reads a source and then alters it, once others have appended to that.
 
 ## A night of 9,000 jobs
 `scripts/large-night` times it on a full job history. The figures here are from an untrained build at a load of 80 to 300 on 32 cores, so only the samples of the processor say much.
@@ -126,5 +125,5 @@ That night ran at 0.45 of the direct rate, and at 0.6 without the 17 s before it
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.
 - A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again, as the command then asks.
 - The seed gives a row the same random values only while it has the same row id, so not once its table has been compacted or mended.
-- No interim version is kept if the branch has others' later rows in a subpartition that it has not put back, or if the columns change after it. A mend of the next night may then be stale.
+- No interim version is kept if the columns change after it, or if the mend adds rows to a subpartition that others have since written and that it has not put back. A mend of the next night may then be stale.
 - A REPLACE SUBPARTITION that is replayed on a branch reports no count of rows.

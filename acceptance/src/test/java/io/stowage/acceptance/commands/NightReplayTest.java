@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.Statement;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -180,6 +181,81 @@ final class NightReplayTest {
     }
     assertThat(nights.column("SELECT k FROM sales LEFT JOIN dim USING (id)"))
         .containsExactly("10", "2", "3");
+  }
+
+  @Test
+  void alsoBesideOthersRowsInAnotherSubpartition() throws Exception {
+    nights.execute(
+        """
+        CREATE TABLE t (day int, k int) UNPARTITIONED SUBPARTITIONED BY (day);
+        INSERT INTO t VALUES (0, 0), (9, 9)""");
+    String text = "UPDATE t SET k = k + (SELECT k FROM read_csv('@/${DAY}.csv')) WHERE day = 0";
+    nights.run(1, text).succeeded();
+    nights.run(2, text).succeeded();
+    nights.execute("INSERT INTO t VALUES (9, 99), (8, 88)");
+
+    for (int day : List.of(1, 2)) {
+      nights.deliver(day + ".csv", 10 * day);
+      nights.run(day, text).succeeded();
+    }
+    assertThat(nights.column("SELECT k FROM t")).containsExactly("30", "88", "9", "99");
+  }
+
+  @Test
+  void aVersionBetweenNightsIsNeitherOpenToNewReadersNorLeftByAnErasure() throws Exception {
+    nights.execute("CREATE USER bo PASSWORD 'secret'");
+    String text = "CREATE OR REPLACE TABLE t AS SELECT k FROM read_csv('@/${DAY}.csv')";
+    nights.run(1, text).succeeded();
+    nights.run(2, text).succeeded();
+    nights.execute("GRANT SELECT ON t TO bo");
+    nights.deliver("1.csv", 10);
+    nights.run(1, text).succeeded();
+
+    String versions = "SELECT DISTINCT version FROM system.table_history WHERE name = 't'";
+    assertThat(nights.column(versions)).hasSize(3);
+    assertThat(nights.column("TABLE t")).containsExactly("2");
+    try (Connection bo =
+        DriverManager.getConnection(
+            "jdbc:" + cluster.url().replace("admin:secret@", ""), "bo", "secret")) {
+      assertThat(CommandTestbed.column(bo, versions)).hasSize(1);
+    }
+    nights.execute("ALTER TABLE t COMPACT");
+    assertThat(nights.column(versions)).hasSize(1);
+  }
+
+  @Test
+  void aWeekWithOneCorrectedFileIsMended() throws Exception {
+    nights.execute(
+        """
+        CREATE TABLE days (day int, k int) UNPARTITIONED SUBPARTITIONED BY (day);
+        CREATE TABLE log (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), day int, total int)""");
+    String text =
+        """
+        CREATE OR REPLACE TABLE stage AS SELECT k FROM read_csv('@/${DAY}.csv');
+        INSERT INTO days SELECT ${DAY}, k FROM stage;
+        %s
+        INSERT INTO log (day, total) SELECT ${DAY}, total FROM balance;
+        CREATE OR REPLACE TABLE summary AS SELECT sum(k) FROM days;
+        COPY (TABLE balance) TO '@/out/${DAY}.csv' (FORMAT csv, HEADER)"""
+            .formatted(ADD.formatted("stage"));
+    for (int day = 1; day <= 7; day++) {
+      nights.deliver(day + ".csv", day);
+      nights.run(day, text).succeeded();
+    }
+    nights.deliver("3.csv", 103);
+
+    assertThat(nights.run(3, text).succeeded()).contains("in this order: day4, day5, day6, day7");
+    for (int day = 4; day <= 7; day++) {
+      nights.run(day, text).succeeded();
+    }
+    for (String totals : List.of("log", "read_csv('%s/out')".formatted(nights.folder()))) {
+      assertThat(nights.column("SELECT total FROM " + totals))
+          .containsExactlyInAnyOrder("1", "3", "106", "110", "115", "121", "128");
+    }
+    assertThat(nights.column("TABLE summary")).containsExactly("128");
+    for (int day = 1; day <= 7; day++) {
+      assertThat(nights.run(day, text).succeeded()).doesNotContain("rerun");
+    }
   }
 
   @Test

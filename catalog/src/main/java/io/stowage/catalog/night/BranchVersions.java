@@ -7,8 +7,12 @@ import io.stowage.catalog.nightrecord.NightCall;
 import io.stowage.catalog.nightrecord.TouchedUnits;
 import io.stowage.catalog.schema.InterimVersions;
 import io.stowage.catalog.schema.PastTableReader;
+import io.stowage.catalog.table.TableVersion;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -51,22 +55,55 @@ record BranchVersions(NightBranch branch) {
         .versionIn(state);
   }
 
-  /** It keeps nothing of a copy that has later writes in units which were not put back. */
   void keep(String name) {
-    draftOf(name)
-        .filter(draft -> !draft.writes().isEmpty() && draft.writes().getLast().at() == 0)
-        .filter(draft -> draft.rewinding().filter(it -> lacksLaterWrites(name, it)).isPresent())
-        .map(draft -> LEFT_BY_JOB.matcher(draft.state()))
-        .filter(Matcher::matches)
-        .ifPresent(
-            state -> InterimVersions.keep(branch.names(), name, Long.parseLong(state.group(1))));
+    Optional<NameDraft> draft =
+        draftOf(name)
+            .filter(it -> it.rewinding().isPresent() && !it.writes().isEmpty())
+            .filter(it -> it.writes().getLast().at() == 0);
+    Matcher state = LEFT_BY_JOB.matcher(draft.map(NameDraft::state).orElse(""));
+    if (state.matches()) {
+      withoutLaterWrites(draft.orElseThrow())
+          .ifPresent(
+              version ->
+                  InterimVersions.keep(
+                      branch.names(), name, version, Long.parseLong(state.group(1))));
+    }
   }
 
-  private boolean lacksLaterWrites(String name, NameDraft.Rewinding rewinding) {
-    return branch.timelines().read(name, rewinding.position()).stream()
-        .filter(write -> !rewinding.carried().contains(write.at()))
-        .flatMap(write -> write.units().all().stream())
-        .allMatch(unit -> TouchedUnits.covers(rewinding.hidden(), unit));
+  /**
+   * The branch's copy still has later writes in the units that were not put back. This is empty if
+   * those cannot be taken out.
+   */
+  private Optional<TableVersion> withoutLaterWrites(NameDraft draft) {
+    String name = draft.name();
+    NameDraft.Rewinding rewinding = draft.rewinding().orElseThrow();
+    Optional<TableVersion> copy =
+        branch.editor().current(name).map(PastTableReader.ReadableVersion::version);
+    var past = new PastUnitFinder(branch.timelines(), branch.user(), name, rewinding.position());
+    Map<Long, Optional<PastUnitFinder.FoundFiles>> former = new TreeMap<>();
+    for (NameWrite write : past.writes()) {
+      for (long unit :
+          rewinding.carried().contains(write.at()) ? Set.<Long>of() : write.units().all()) {
+        if (!TouchedUnits.covers(rewinding.hidden(), unit)) {
+          boolean isMixed =
+              unit == TouchedUnits.ALL
+                  || draft.writes().stream()
+                      .anyMatch(
+                          it ->
+                              it.at() == 0
+                                  && it.units().under(write.units().scheme()).touches(unit));
+          former.computeIfAbsent(
+              unit, _ -> isMixed ? Optional.empty() : past.filesAt(past.pointOf(write.at()), unit));
+        }
+      }
+    }
+    return former.isEmpty()
+        ? copy
+        : PastUnitFinder.FoundFiles.allOf(List.copyOf(former.values()))
+            .filter(
+                found -> copy.filter(it -> past.hasUnitsOf(it) && past.fit(found, it)).isPresent())
+            .filter(found -> found.sources().stream().allMatch(it -> it.erasingThrough() == 0))
+            .map(found -> branch.spliced(copy.orElseThrow(), former.keySet(), found));
   }
 
   private Optional<NameDraft> draftOf(String name) {

@@ -211,12 +211,21 @@ record NightBranch(NameTimelines timelines, Namespace names, UserIdentity user) 
     if (replaced.isEmpty() && found.files().isEmpty()) {
       return;
     }
-    var splicer = new VersionSplicer(names.objects().tables());
     PastTableReader.ReadableVersion base = editor().current(name).orElseThrow();
-    Table table = base.version().table();
+    editor()
+        .putRows(
+            name,
+            spliced(base.version(), replaced, found),
+            Stream.concat(Stream.of(base), found.sources().stream()).toList());
+  }
+
+  /** A version that has other files in some units. */
+  TableVersion spliced(TableVersion base, Set<Long> replaced, PastUnitFinder.FoundFiles found) {
+    var splicer = new VersionSplicer(names.objects().tables());
+    Table table = base.table();
     List<DataFile> files =
         Stream.concat(
-                splicer.filesOf(base.version()).stream()
+                splicer.filesOf(base).stream()
                     .filter(
                         file ->
                             !TouchedUnits.covers(
@@ -225,12 +234,7 @@ record NightBranch(NameTimelines timelines, Namespace names, UserIdentity user) 
             .toList();
     List<TableVersion> donors =
         found.sources().stream().map(PastTableReader.ReadableVersion::version).toList();
-    editor()
-        .putRows(
-            name,
-            splicer.withFiles(
-                base.version(), files, donors, names.objects().sequence().getAsLong()),
-            Stream.concat(Stream.of(base), found.sources().stream()).toList());
+    return splicer.withFiles(base, files, donors, names.objects().sequence().getAsLong());
   }
 
   /** Throws if the replay of a CASCADE would drop what others have made since its first run. */

@@ -36,23 +36,17 @@ public final class InterimVersions {
     pages = tables.historyPages();
   }
 
-  /** Keeps a transaction's copy of a table as it is now. */
-  public static void keep(Namespace names, String name, long job) {
+  /** Keeps a version of a transaction's table, whose files are live. */
+  public static void keep(Namespace names, String name, TableVersion version, long job) {
     TableMetadataStore tables = names.objects().tables();
+    long serial = names.objects().history().index().add(HistoryIndex.Total.LAST_SERIAL, 1);
+    long id = names.idOf(name);
+    var _ = tables.keptVersions().keep(serial, version, Optional.empty());
     tables
-        .versionsOf(names.keyOf(name))
-        .current()
-        .ifPresent(
-            version -> {
-              long serial =
-                  names.objects().history().index().add(HistoryIndex.Total.LAST_SERIAL, 1);
-              var _ = tables.keptVersions().keep(serial, version, Optional.empty());
-              tables
-                  .historyPages()
-                  .put(
-                      JOBS.and(names.scope().transaction()).and(names.idOf(name)).and(serial),
-                      Bytes.concat(Longs.toByteArray(job), Longs.toByteArray(names.idOf(name))));
-            });
+        .historyPages()
+        .put(
+            JOBS.and(names.scope().transaction()).and(id).and(serial),
+            Bytes.concat(Longs.toByteArray(job), Longs.toByteArray(id)));
   }
 
   /** Those with the name and the columns of the version that is published, oldest first. */

@@ -151,6 +151,7 @@ The entries also use these terms:
 ### Catalog
 - [The audit](audit.md). The catalog's own commands write it, and it is archived in a table.
 - [Publishing](publish.md). One log entry switches a table and ends its job, and every command can safely be sent twice.
+- [What changed between two versions](version-lineage.md). Commits, background rewrites and patches compare versions in one way.
 - [Storing second layouts](storing-second-layouts.md). A layout records which of its table's files it does not cover, so INSERTs never wait for it, and it is emptied when it cannot be kept true.
 - [Key claims](key-claims.md). A key is claimed before its work starts, keeps its replies, and covers the parts of a batch.
 - [Job keys](job-keys.md). A key stands for a digest of its statement and data, and expires only when a majority of clocks agree.
@@ -184,6 +185,7 @@ The entries also use these terms:
 - [The cost of a fault](cost-of-a-fault.md). A fault costs the work that was on that worker, and nothing else.
 - [Silent peers](silent-peers.md). Fetches and copies turn away from a silent worker.
 - [Workers' speed](worker-speed.md). Knowing which are slow, and not waiting for their copies.
+- [No write waits for one slow disk](slow-disks.md). Workers measure their disks, and a write is done at the first two machines that have synced it.
 - [A full core or a full link](full-core-or-full-link.md). Only the time on the wire tells.
 - [One scheduler](one-scheduler.md). A task moves to whichever holder would end it sooner: for nothing, by a recall or by a hedge.
 - [Fan-out](fan-out.md). A job runs on as few quick workers as its work deserves.
@@ -221,6 +223,8 @@ The entries also use these terms:
 - [Receipts for nights](night-receipts.md). A done job is judged by what the catalog recorded.
 - [Exports belong to their night](night-exports.md). They are recorded before they are written.
 - [Mending nights](night-mending.md). The catalog records each night, and a mend rewinds its tables on a private branch and replays. It replaces the planner of the entries on reruns, turns, receipts and exports.
+- [What a step is](step-identity.md). A night undoes a job only on evidence that the command has taken it away.
+- [The order of a night's files](order-of-files.md). A wait for an input is never dropped for a cycle.
 
 ### Testing
 - [Fuzzing SQL](sql-fuzzing.md). Random queries that have exactly one answer are compared with PostgreSQL, and shrunk through the choices that generated them.

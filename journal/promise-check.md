@@ -663,3 +663,18 @@ They had 145 faults and 55,840 requests. 7,652 writes were confirmed, and 14,790
 It had `ledger`, `resent`, `keys`, `pages` and `doubles` under slow and lossy links, slow workers, pauses and kills: 19 faults, 6,416 requests and 2,744 answers compared.
 
 **Seed 41012 held** at 77dc74a15, after the last fixes to nights. It had `reruns`, `patched`, `ledger` and `swap` under the default faults: 5,535 requests, 4 reruns and 1,626 answers compared.
+
+## Seeds 52001 to 52003
+A model that wrote none of the product's code ran them at 8d2475ac8, each once, on an overloaded machine. **All three held.** Together they judged 79 promises, some only in part. Each ended with all nodes killed at once.
+
+| Seed | Workloads | Faults | Requests | Confirmed writes | Answers compared |
+|---|---|---|---|---|---|
+| 52001 | The default, for 240 s | 28 | 7,872 | 1,618 | 2,563 |
+| 52002 | `keys`, `claims`, `past`, `patched`, `groups`, `regroup`, `resent`, for 200 s | 19 | 14,330 | 1,115 | 3,178 |
+| 52003 | `ledger`, `days`, `orders`, `dice`, for 130 s, under power cuts, kills and aimed faults | 9 | 5,855 | 625 | 1,677 |
+
+It also wrote a load and a checker of its own for what the check does not send: held INSERTs and upserts, gathered batches, ledgers, REPEATABLE READ, and racing writers of subpartitions and refreshes.
+Two runs of 300 s, with 17 kills, 12 pauses and 8 cuts between them, broke nothing. That checker was not tried on forged records. Under 42 pauses and 9 kills, 872 generated queries agreed with PostgreSQL.
+
+**Cases without faults broke six promises:** P7 and P252 by `sql-volatile-function-misses-rows-of-its-insert`, P26 and P453 by [`snapshot-reader-is-denied-after-new-grant`](bugs/snapshot-reader-is-denied-after-new-grant.md),
+and P30 and P512 by [`plan-share-of-total-in-transformed-join-runs-naive`](bugs/plan-share-of-total-in-transformed-join-runs-naive.md). P40 was not judged: one planning took 14 s, but that includes faults.

@@ -3,6 +3,118 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The known issues](../../README.md#known-issues) are those that are still open, and the journal lists [the other open problems](../README.md#open-problems).
 [The promise check](../promise-check.md) records the runs that look for more.
 
+## Found at 8d2475ac8 or since
+- [`access-directory-certificate-signature-unchecked`](access-directory-certificate-signature-unchecked.md). A directory's certificate passed without its authority's signature.
+- [`access-directory-on-loopback-host-name-unchecked`](access-directory-on-loopback-host-name-unchecked.md). At a loopback address, a directory's certificate could name any host.
+- [`access-postgres-location-user-shown-in-errors`](access-postgres-location-user-shown-in-errors.md). An error of PostgreSQL showed a location's `user`.
+- [`audit-held-insert-loses-last-character`](audit-held-insert-loses-last-character.md). The audit cut the last character of a held INSERT.
+- [`audit-wrong-clock-drops-records`](audit-wrong-clock-drops-records.md). A wrong clock dropped new records from the audit.
+- [`backup-catalog-restore-breaks-repeatable-read`](backup-catalog-restore-breaks-repeatable-read.md). A snapshot saw every commit after a restore of the catalog.
+- [`backup-catalog-restore-closes-history-to-grantees`](backup-catalog-restore-closes-history-to-grantees.md). A restore of the catalog closed the new history to grantees.
+- [`backup-refused-for-postgres-location`](backup-refused-for-postgres-location.md). A granted PostgreSQL location refused backups.
+- [`batch-counts-follow-other-random-values`](batch-counts-follow-other-random-values.md). A batch's row counts followed other random values than its rows.
+- [`batch-held-rows-exceed-size-of-plan`](batch-held-rows-exceed-size-of-plan.md). Held rows were together too large for one plan.
+- [`batch-held-rows-exhaust-coordinator`](batch-held-rows-exhaust-coordinator.md). Rows that were to be held filled the coordinator.
+- [`batch-of-long-statement-exhausts-coordinator`](batch-of-long-statement-exhausts-coordinator.md). A batch of a long statement filled the coordinator.
+- [`csv-copy-from-url-guesses-values`](csv-copy-from-url-guesses-values.md). COPY from a URL guessed as `read_csv` does.
+- [`csv-date-without-leading-zero-becomes-day-number`](csv-date-without-leading-zero-becomes-day-number.md). A date without its first zero became a day number.
+- [`csv-delivery-slot-read-as-zone`](csv-delivery-slot-read-as-zone.md). The end of a delivery slot was read as a zone.
+- [`csv-folder-partitioned-by-empty-text-is-unreadable`](csv-folder-partitioned-by-empty-text-is-unreadable.md). A folder that was partitioned by an empty text could not be read.
+- [`csv-one-stray-point-multiplies-column`](csv-one-stray-point-multiplies-column.md). One stray point multiplied a column by a thousand.
+- [`csv-own-row-of-nulls-is-dropped`](csv-own-row-of-nulls-is-dropped.md). A row of only NULLs was dropped from a CSV file that COPY had written.
+- [`csv-padded-number-loses-its-point`](csv-padded-number-loses-its-point.md). A padded number lost its point.
+- [`csv-total-beside-currency-doubles-sum`](csv-total-beside-currency-doubles-sum.md). A total beside its currency was loaded as a row.
+- [`dbt-microbatch-deletes-other-days-rows`](dbt-microbatch-deletes-other-days-rows.md). A dbt microbatch deleted rows of the neighbouring day.
+- [`dbt-unchanged-view-keeps-old-star`](dbt-unchanged-view-keeps-old-star.md). A view of dbt kept the former meaning of an inner `*`.
+- [`external-decimal-bounds-of-polars-drop-rows`](external-decimal-bounds-of-polars-drop-rows.md). Wrong statistics in the Parquet files of others dropped rows.
+- [`external-empty-partitioned-copy-breaks-cold-view`](external-empty-partitioned-copy-breaks-cold-view.md). A partitioned COPY without rows made the folder above it unreadable.
+- [`external-folder-with-latin1-name-passed-over`](external-folder-with-latin1-name-passed-over.md). A subfolder whose name is not UTF-8 was passed over.
+- [`external-foreign-json-file-loads-as-nulls`](external-foreign-json-file-loads-as-nulls.md). A JSON file of other keys was loaded as NULLs.
+- [`external-link-to-delta-partition-gives-deleted-rows`](external-link-to-delta-partition-gives-deleted-rows.md). A link to a part of a Delta Lake table gave its deleted rows.
+- [`held-insert-stores-former-default`](held-insert-stores-former-default.md). Held INSERTs stored a column's former default.
+- [`iceberg-write-passes-in-repeatable-read`](iceberg-write-passes-in-repeatable-read.md). A REPEATABLE READ transaction wrote to Iceberg.
+- [`install-archive-gives-files-to-builders-account`](install-archive-gives-files-to-builders-account.md). An installed release belonged to its builder's account.
+- [`job-cancel-starts-thread-for-each-task`](job-cancel-starts-thread-for-each-task.md). A cancel started a thread for each waiting task.
+- [`job-many-large-stages-end-coordinators`](job-many-large-stages-end-coordinators.md). One statement of many long scans ended every coordinator.
+- [`job-write-waits-for-own-slow-sync`](job-write-waits-for-own-slow-sync.md). A write waited for its own slow sync.
+- [`ledger-deleted-file-hides-new-ones`](ledger-deleted-file-hides-new-ones.md). A COPY with a ledger loaded nothing while old files were being deleted.
+- [`ledger-failed-copy-defeats-savepoint`](ledger-failed-copy-defeats-savepoint.md). A failed COPY with a ledger could not be undone by ROLLBACK TO.
+- [`ledger-json-key-in-two-spellings-loads-nulls`](ledger-json-key-in-two-spellings-loads-nulls.md). A JSON key in two spellings was loaded in one.
+- [`ledger-large-json-loads-missing-column-as-nulls`](ledger-large-json-loads-missing-column-as-nulls.md). A large JSON file gave NULLs for a column that it lacks.
+- [`ledger-loads-half-uploaded-file`](ledger-loads-half-uploaded-file.md). A COPY with a ledger loaded an upload that was under way.
+- [`ledger-loads-linked-file-twice`](ledger-loads-linked-file-twice.md). A file was read twice through a symbolic link beside it.
+- [`ledger-refused-file-loads-as-nulls-beside-next`](ledger-refused-file-loads-as-nulls-beside-next.md). A refused file was loaded with NULLs beside a good one.
+- [`limits-shared-file-lists-fill-coordinator`](limits-shared-file-lists-fill-coordinator.md). Shared lists of files filled the coordinator.
+- [`night-added-job-is-published-apart-from-mend`](night-added-job-is-published-apart-from-mend.md). An added job was published apart from its mend.
+- [`night-advised-rerun-is-refused`](night-advised-rerun-is-refused.md). The advised rerun was refused.
+- [`night-advised-rerun-removes-ledgers-rows`](night-advised-rerun-removes-ledgers-rows.md). The advised rerun removed a ledger's rows.
+- [`night-answered-by-earlier-key-appends-twice`](night-answered-by-earlier-key-appends-twice.md). A job that its key had answered appended again.
+- [`night-backfill-repeats-earlier-dates`](night-backfill-repeats-earlier-dates.md). A backfill repeated its earlier dates.
+- [`night-background-split-undoes-mend`](night-background-split-undoes-mend.md). The system's split of a range undid a mend.
+- [`night-boilerplate-turns-off-order-of-files`](night-boilerplate-turns-off-order-of-files.md). A statement that every file repeats kept a report from waiting for its input.
+- [`night-corrected-file-behind-link-appends-twice`](night-corrected-file-behind-link-appends-twice.md). A file that was corrected behind a link was loaded twice.
+- [`night-corrected-load-drops-rows-of-archived-files`](night-corrected-load-drops-rows-of-archived-files.md). A corrected load dropped the rows of archived files.
+- [`night-correction-fails-at-rename`](night-correction-fails-at-rename.md). Corrections failed at a RENAME.
+- [`night-correction-that-comes-back-appends-twice`](night-correction-that-comes-back-appends-twice.md). A correction that had failed once no longer corrected.
+- [`night-emptied-file-leaves-its-append`](night-emptied-file-leaves-its-append.md). An INSERT that left its file empty was applied twice.
+- [`night-failed-job-with-own-key-never-runs-again`](night-failed-job-with-own-key-never-runs-again.md). A failed job with its own key got its old error for ever.
+- [`night-failed-load-still-removes-live-rows`](night-failed-load-still-removes-live-rows.md). A file removed its live rows after their replacement had failed to load.
+- [`night-files-of-former-release-append-twice`](night-files-of-former-release-append-twice.md). A deployment that was rolled back appended twice.
+- [`night-iceberg-append-repeated-under-other-location`](night-iceberg-append-repeated-under-other-location.md). An Iceberg append was repeated through another location.
+- [`night-iceberg-source-unwatched-beside-namesake`](night-iceberg-source-unwatched-beside-namesake.md). An Iceberg source was not watched beside its namesake.
+- [`night-iceberg-table-that-it-creates-fails-mend`](night-iceberg-table-that-it-creates-fails-mend.md). The mend of a new Iceberg table failed.
+- [`night-is-done-although-restore-took-its-rows`](night-is-done-although-restore-took-its-rows.md). A night was done although a RESTORE had taken its rows.
+- [`night-keeps-job-after-its-role-is-corrected`](night-keeps-job-after-its-role-is-corrected.md). A job was kept after its SET ROLE was corrected.
+- [`night-late-correction-erases-history-of-dimension`](night-late-correction-erases-history-of-dimension.md). A late correction erased the history of a dimension.
+- [`night-late-rows-are-read-but-not-edited`](night-late-rows-are-read-but-not-edited.md). Late rows were read but not edited.
+- [`night-mend-mistakes-days-of-another-zone`](night-mend-mistakes-days-of-another-zone.md). A mend took another time zone's days for the night's.
+- [`night-mend-replays-later-night-at-todays-time`](night-mend-replays-later-night-at-todays-time.md). A mend replayed jobs at today's time.
+- [`night-mend-replays-later-night-on-other-input`](night-mend-replays-later-night-on-other-input.md). A mend replayed a later night on another input.
+- [`night-misses-corrected-postgres-source`](night-misses-corrected-postgres-source.md). A night missed a corrected table of PostgreSQL.
+- [`night-of-earlier-release-appends-twice`](night-of-earlier-release-appends-twice.md). A night of cluster version 7 ran again if its files had changed.
+- [`night-patch-misses-rows-that-a-mend-swaps`](night-patch-misses-rows-that-a-mend-swaps.md). A patch missed the rows that a mend had brought back.
+- [`night-reader-as-of-now-is-not-rerun`](night-reader-as-of-now-is-not-rerun.md). A reader AS OF now() was not run again.
+- [`night-reader-does-not-wait-for-truncate-and-insert`](night-reader-does-not-wait-for-truncate-and-insert.md). A report did not wait for a reload by TRUNCATE and INSERT.
+- [`night-refresh-does-not-wait-if-its-view-is-read-earlier`](night-refresh-does-not-wait-if-its-view-is-read-earlier.md). A REFRESH ran before its input was replaced.
+- [`night-removed-statement-is-not-undone`](night-removed-statement-is-not-undone.md). A removed DELETE stayed in effect, and nothing said so.
+- [`night-renamed-file-reads-its-former-export`](night-renamed-file-reads-its-former-export.md). A renamed file read its own former export.
+- [`night-replay-gives-earlier-night-new-keys`](night-replay-gives-earlier-night-new-keys.md). A replay gave an earlier night new keys.
+- [`night-rerun-empties-newer-table-ahead-on-path`](night-rerun-empties-newer-table-ahead-on-path.md). A night that was run again emptied a newer table of the same name.
+- [`night-rerun-takes-back-others-refresh`](night-rerun-takes-back-others-refresh.md). A rerun took back somebody's REFRESH.
+- [`night-running-compaction-undoes-mend`](night-running-compaction-undoes-mend.md). A compaction that ran beside a mend published the rows from before it.
+- [`night-second-day-under-one-name-deletes-first`](night-second-day-under-one-name-deletes-first.md). A second day under the first one's name deleted the first.
+- [`night-second-file-taken-for-the-first-moved`](night-second-file-taken-for-the-first-moved.md). A second file was taken for the first, and undid it.
+- [`night-second-mend-of-keyed-table-is-stale`](night-second-mend-of-keyed-table-is-stale.md). The second mend of a table with a key was stale.
+- [`night-shared-log-table-turns-off-order-of-files`](night-shared-log-table-turns-off-order-of-files.md). A log table kept a report from waiting for its input.
+- [`night-under-role-runs-out-of-order`](night-under-role-runs-out-of-order.md). A job did not wait for one that named its input through "$user" under SET ROLE.
+- [`night-under-set-role-applies-correction-twice`](night-under-set-role-applies-correction-twice.md). A correction under SET ROLE was added to what it corrected.
+- [`night-with-key-and-json-cannot-be-mended`](night-with-key-and-json-cannot-be-mended.md). A table with a key and JSON could not be mended.
+- [`night-wrong-clock-repeats-append`](night-wrong-clock-repeats-append.md). A wrong clock made the catalog forget a night.
+- [`plan-left-joins-on-one-key-cannot-be-planned`](plan-left-joins-on-one-key-cannot-be-planned.md). Twenty LEFT JOINs on one key could not be planned.
+- [`plan-share-of-total-in-transformed-join-runs-naive`](plan-share-of-total-in-transformed-join-runs-naive.md). A share of a total under a transformed join ran again as naive.
+- [`plan-with-steps-below-folded-join-cannot-be-planned`](plan-with-steps-below-folded-join-cannot-be-planned.md). WITH steps below a folded join could not be planned.
+- [`postgres-attached-partition-read-in-part`](postgres-attached-partition-read-in-part.md). `read_postgres` read a part of a partition that was attached meanwhile.
+- [`postgres-cancelled-job-keeps-source-locked`](postgres-cancelled-job-keeps-source-locked.md). A cancelled job's query went on in PostgreSQL.
+- [`postgres-lost-lock-publishes-part-of-table`](postgres-lost-lock-publishes-part-of-table.md). `read_postgres` published a part of a table after its lock was lost.
+- [`postgres-types-ignore-session-zone`](postgres-types-ignore-session-zone.md). `types` of `read_postgres` ignored the session's zone.
+- [`postgres-view-has-days-of-utc`](postgres-view-has-days-of-utc.md). `read_postgres` computed the source's views in UTC.
+- [`postgres-view-mixes-moments`](postgres-view-mixes-moments.md). A view that `read_postgres` read mixed two moments.
+- [`snapshot-query-is-described-by-present-table`](snapshot-query-is-described-by-present-table.md). A snapshot's query was described by the present table.
+- [`snapshot-reader-is-denied-after-new-grant`](snapshot-reader-is-denied-after-new-grant.md). A snapshot's reader was denied a table that she may read.
+- [`snapshot-reads-table-that-was-dropped-then`](snapshot-reads-table-that-was-dropped-then.md). A snapshot read a table that had been dropped then.
+- [`snapshot-set-in-message-reads-several-moments`](snapshot-set-in-message-reads-several-moments.md). A message that set its isolation level read several moments.
+- [`snapshot-view-reads-other-column-after-rename`](snapshot-view-reads-other-column-after-rename.md). A snapshot's view read another column after a rename.
+- [`sql-atomic-function-reads-namesake-after-rename`](sql-atomic-function-reads-namesake-after-rename.md). A bound function read its table's namesake after a rename.
+- [`sql-distinct-on-view-cannot-be-refreshed`](sql-distinct-on-view-cannot-be-refreshed.md). A materialized DISTINCT ON could not be refreshed into its layout.
+- [`store-commit-counts-vanished-holder`](store-commit-counts-vanished-holder.md). A commit counted a holder that had vanished.
+- [`store-disk-whose-syncs-hang-is-never-given-up`](store-disk-whose-syncs-hang-is-never-given-up.md). A disk whose syncs hung was never given up.
+- [`store-hung-disk-keeps-worker-from-joining`](store-hung-disk-keeps-worker-from-joining.md). A hung disk kept its worker from joining again.
+- [`store-lack-of-descriptors-gives-up-sound-disks`](store-lack-of-descriptors-gives-up-sound-disks.md). A lack of file descriptors cost a worker its sound disks.
+- [`store-racks-restarted-in-turn-hide-table`](store-racks-restarted-in-turn-hide-table.md). Restarting two racks in turn hid a table.
+- [`store-slow-disk-stops-writers-of-other-rack`](store-slow-disk-stops-writers-of-other-rack.md). One slow disk stopped the writers of the other rack.
+- [`test-relay-plan-fails-by-seed`](test-relay-plan-fails-by-seed.md). A property of relays failed for some seeds, and its seed was random.
+- [`test-waits-for-repair-that-does-not-run`](test-waits-for-repair-that-does-not-run.md). A test waited for a third copy that only repair makes.
+
 ## Found at 04b6a0b5 or since
 - [`night-replayed-date-reads-later-view`](night-replayed-date-reads-later-view.md). A replayed date read the view of a later date.
 - [`night-former-view-hides-its-inputs`](night-former-view-hides-its-inputs.md). A view that the night drops, renames or replaces hid its inputs.

@@ -39,6 +39,8 @@ final class CsvLayoutDetector {
   /** A header without any rows is otherwise more often a row, or a file of another format. */
   private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][^<>{}=@]*|\\?column\\?");
 
+  private static final Pattern TSV_NAME = Pattern.compile("(?is).*\\.tsv(\\.gz|\\.zst)?");
+
   private final Head head;
   private final CsvReadOptions options;
   private final CsvSyntax syntax;
@@ -93,13 +95,17 @@ final class CsvLayoutDetector {
       return detect(start, options.keepingSpaces(), mayGrow);
     }
     Matcher sep = SEP_LINE.matcher(start.latin());
-    boolean hasSep = sep.lookingAt();
+    boolean hasSep = !options.isOfCopy() && sep.lookingAt();
     Head head = hasSep ? start.after(sep.end(), 1) : start;
     Optional<Character> delimiter =
         options
             .delimiter()
             .or(() -> hasSep ? Optional.of(sep.group(1).charAt(0)) : Optional.empty())
-            .or(() -> FolderMarkers.delimiterOf(ExternalUrls.nameOf(head.url())));
+            .or(() -> FolderMarkers.delimiterOf(ExternalUrls.nameOf(head.url())))
+            .or(
+                () ->
+                    Optional.of(TSV_NAME.matcher(head.url()).matches() ? '\t' : ',')
+                        .filter(_ -> options.isOfCopy()));
     CsvHeadRows split =
         delimiter.isEmpty() && isWrittenByCopy(head)
             ? CsvHeadRows.ofUnmarkedPart(head, options)
@@ -134,6 +140,11 @@ final class CsvLayoutDetector {
     }
     if (options.trim().isEmpty() && syntax.trim()) {
       notes.add("the spaces around values are dropped");
+    }
+    if (options.mayHaveForgottenHeader()
+        && !rows.isEmpty()
+        && declaredNamesIn(rows.getFirst()) > 0) {
+      throw error(rows.getFirst(), "it names a column; say HEADER, or HEADER false if it is a row");
     }
     if (options.deniesHeader() || rows.isEmpty()) {
 
@@ -303,7 +314,7 @@ final class CsvLayoutDetector {
         /* quotedNames= */ 0,
         /* doubtsRepeats= */ false,
         /* isAboveValues= */ false,
-        keepsEmptyRows(),
+        keepsEmptyRows(head.offset() == 0),
         doubtsTotals(),
         isOwnFile,
         notes);
@@ -364,7 +375,7 @@ final class CsvLayoutDetector {
         header.quotedCells(),
         !evidence.isHeader() && mayBeCodes,
         evidence.isHeader(),
-        keepsEmptyRows(),
+        keepsEmptyRows(header.start() == 0 && header.filled() == cells),
         doubtsTotals(),
         isOwnFile,
         notes);
@@ -414,9 +425,26 @@ final class CsvLayoutDetector {
     return !options.deniesHeader() && !isOwnFile && !options.skipFooter().equals(Optional.of(0));
   }
 
-  /** A spreadsheet writes an empty row just as COPY and other programs write a row of NULLs. */
-  private boolean keepsEmptyRows() {
-    return options.emptyRows().orElse(options.deniesHeader() || isOwnFile);
+  /**
+   * A spreadsheet writes an empty row just as COPY writes a row of NULLs. So such lines are rows in
+   * every file that COPY may have written.
+   *
+   * @param isBareTable whether nothing stands above the table, and its header names each column
+   */
+  private boolean keepsEmptyRows(boolean isBareTable) {
+    boolean mayBeOwnFile =
+        isBareTable
+            && head.isPlainUtf8()
+            && !syntax.trim()
+            && options.skipAfterHeader().orElse(0) == 0
+            && !rows.isEmpty()
+            && endsWithLineFeedAlone(rows.getFirst());
+    return options.emptyRows().orElse(options.deniesHeader() || isOwnFile || mayBeOwnFile);
+  }
+
+  private boolean endsWithLineFeedAlone(Row row) {
+    int end = (int) (row.end() - head.offset());
+    return head.latin().startsWith("\n", end - 1) && !head.latin().startsWith("\r", end - 2);
   }
 
   private StowageException error(Row row, String problem) {

@@ -8,17 +8,20 @@ import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.catalog.nightrecord.StepId;
+import io.stowage.catalog.nightrecord.StepMoment;
 import io.stowage.catalog.nightrecord.TouchedUnits;
 import io.stowage.catalog.schema.Namespace;
 import io.stowage.catalog.schema.PrivateCopyEditor;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.model.table.Table;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 
 /**
  * Works out what one done job has read and written, and enters the writes into the timelines, or
@@ -39,6 +42,7 @@ record JobEffects(
    *
    * @param extent by the change alone, whatever statement has made it, or NONE in a COMMIT
    * @param moves whether an object that exists already gets or loses the name
+   * @param table as the job has found it
    * @param restored as in {@link NameWrite}
    */
   record ComingChange(
@@ -47,9 +51,10 @@ record JobEffects(
       TouchedUnits units,
       ByteString definition,
       boolean moves,
+      Optional<Table> table,
       String restored) {
     ComingChange restoring(String state) {
-      return new ComingChange(publishedState, extent, units, definition, moves, state);
+      return new ComingChange(publishedState, extent, units, definition, moves, table, state);
     }
   }
 
@@ -91,7 +96,11 @@ record JobEffects(
                 .filter(
                     old ->
                         old.reads().entrySet().containsAll(reads.entrySet())
-                            && old.inputs().listing().equals(inputs.listing()))
+                            && old.inputs().listing().equals(inputs.listing())
+                            && old.inputs()
+                                .moment()
+                                .map(StepMoment::seed)
+                                .equals(inputs.moment().map(StepMoment::seed)))
                 .isPresent();
     for (String name : Sets.filter(written, it -> !NameWrite.isOutside(it))) {
       NameWrite write = writeTo(name, changes, reads.containsKey(name), transaction);
@@ -116,6 +125,11 @@ record JobEffects(
                         () -> new NameDraft(name, write.before(), List.of(), Optional.empty()))
                     .then(write, Optional.empty()));
       } else if (!carriesRows) {
+        Optional<Table> former =
+            Optional.ofNullable(changes.get(name)).flatMap(ComingChange::table);
+        if (write.redefines()) {
+          editor().reviveColumns(name, former.map(Table::fields).orElse(List.of()));
+        }
         store()
             .put(
                 transaction,
@@ -210,7 +224,30 @@ record JobEffects(
         },
         Optional.empty(),
         change.map(ComingChange::definition).orElse(ByteString.EMPTY),
-        change.map(ComingChange::restored).orElse(""));
+        change.map(ComingChange::restored).orElse(""),
+        extent == WriteExtent.OBJECT
+            && changesConstraints(name, change.flatMap(ComingChange::table)));
+  }
+
+  private boolean changesConstraints(String name, Optional<Table> before) {
+    Optional<Table> after = names.objects().tables().table(names.keyOf(name));
+    return names.objects().mendsCarefully()
+        && before.isPresent()
+        && after.isPresent()
+        && !constraintsOf(before.get()).equals(constraintsOf(after.get()));
+  }
+
+  private static Set<List<?>> constraintsOf(Table table) {
+    return table.constraints().stream()
+        .map(
+            it ->
+                List.of(
+                    it.name(),
+                    it.kind(),
+                    it.keys(),
+                    it.condition(),
+                    it.fields().stream().map(at -> table.fields().get(at).name()).toList()))
+        .collect(Collectors.toSet());
   }
 
   private WriteExtent extentOf(Optional<ComingChange> change, boolean isRead) {

@@ -136,7 +136,7 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a receipt names its export before that is published. */
   public static final int RECORDED_EXPORTS_VERSION = 8;
 
-  /** From this version on, the record of nights tells to which state a RESTORE has gone back. */
+  /** From this version on, the record of nights tells a RESTORE and a DROP from other changes. */
   public static final int RECORDED_RESTORES_VERSION = 9;
 
   /** The cluster version from which the catalog writes an audit. */
@@ -155,6 +155,12 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
 
   /** The cluster version from which nights and the audit expire only by the majority's time. */
   public static final int AGREED_EXPIRY_VERSION = 9;
+
+  /**
+   * The cluster version from which a mend keeps others' grants, comments, layouts, indexes and
+   * views, and catches up with their appends.
+   */
+  public static final int CAREFUL_MENDS_VERSION = 9;
 
   private static final int VERSION = 9;
 

@@ -12,6 +12,7 @@ import io.stowage.catalog.placement.CopysetScatterPolicy;
 import io.stowage.catalog.placement.FormerPlacement;
 import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.placement.PlacementChange;
+import io.stowage.catalog.placement.RackSpread;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -44,6 +45,9 @@ final class NodeRegistry {
 
   /** The cluster version from which placements are computed outside the log. */
   private static final int STORED_PLACEMENTS_VERSION = 6;
+
+  /** The cluster version from which the placement follows a change of a worker's rack. */
+  private static final int CHANGED_RACKS_VERSION = 9;
 
   /** Some workers never return, so beyond this number the two oldest are made one. */
   private static final int MOST_FORMER_PLACEMENTS = 16;
@@ -234,6 +238,10 @@ final class NodeRegistry {
     if (placement.isPresent() && !isPlacedWell(placement.get(), worker)) {
       restorePlaces(worker.id());
       adjustPlacement(_ -> true);
+    } else if (placement.isPresent()
+        && clusterVersion >= CHANGED_RACKS_VERSION
+        && new RackSpread(topology()).needsNewPlacement()) {
+      askForPlacement();
     }
     return worker;
   }

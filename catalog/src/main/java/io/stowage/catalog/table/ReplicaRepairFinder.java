@@ -2,9 +2,9 @@ package io.stowage.catalog.table;
 
 import com.google.common.collect.Maps;
 import io.stowage.catalog.naming.StorageKeys;
-import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.RackSpread;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -74,7 +74,8 @@ final class ReplicaRepairFinder {
   }
 
   /** The goal of all files that have these holders and this home, while nothing is in the way. */
-  private record UsualGoal(List<WorkerId> home, ReplicaGoal goal, boolean awaitsNobody) {}
+  private record UsualGoal(
+      List<WorkerId> home, List<WorkerId> copysets, ReplicaGoal goal, boolean awaitsNobody) {}
 
   /**
    * The files of a table, or of one of its second layouts.
@@ -93,6 +94,7 @@ final class ReplicaRepairFinder {
       List<Integer> shifts) {}
 
   private final ClusterTopology topology;
+  private final RackSpread racks;
   private final Set<WorkerId> placed;
   private final Map<WorkerId, Copyset> homesOfWorkers;
   private final Optional<List<WorkerId>> everyWorker;
@@ -103,6 +105,7 @@ final class ReplicaRepairFinder {
 
   ReplicaRepairFinder(ClusterTopology topology) {
     this.topology = topology;
+    this.racks = new RackSpread(topology);
     this.placed = topology.placement().members();
     this.homesOfWorkers = topology.placement().homesOfWorkers();
     this.everyWorker = Optional.of(List.copyOf(placed));
@@ -110,6 +113,10 @@ final class ReplicaRepairFinder {
 
   ClusterTopology topology() {
     return topology;
+  }
+
+  RackSpread racks() {
+    return racks;
   }
 
   /** The files of these attempts get a replica wherever a table wants one, and give none up. */
@@ -261,7 +268,7 @@ final class ReplicaRepairFinder {
     ReplicaGoal goal =
         usual.goal().reached() || usual.goal().wanted().stream().noneMatch(refuses)
             ? usual.goal()
-            : ReplicaGoal.of(topology, sourcesOf(files), usual.home(), refuses);
+            : ReplicaGoal.of(racks, sourcesOf(files), usual.home(), usual.copysets(), refuses);
     List<RankedRepair> repairs = new ArrayList<>();
     for (StoredFile file : files) {
       if (goal.reached() && file.sources().size() == goal.wanted().size()) {
@@ -335,9 +342,11 @@ final class ReplicaRepairFinder {
                       staying)
                   .distinct()
                   .toList();
+          List<WorkerId> members = copysets.stream().flatMap(List::stream).toList();
           return new UsualGoal(
               home,
-              ReplicaGoal.of(topology, sources, home, _ -> false),
+              members,
+              ReplicaGoal.of(racks, sources, home, members, _ -> false),
               copysets.stream()
                   .allMatch(
                       copyset ->
@@ -375,8 +384,8 @@ final class ReplicaRepairFinder {
 
   /**
    * Chooses a copyset for a file that may be anywhere: those of its holders that are in the
-   * placement, filled up from the copyset of the first. If they are all in one rack, as after the
-   * other was down, the last makes way for one of these in another.
+   * placement, filled up from the copyset of the first. If they are all in one rack, the last makes
+   * way for the worker in a second, so that the file needs no fourth copy.
    */
   private List<WorkerId> homeAround(List<WorkerId> holders) {
     List<WorkerId> staying =
@@ -392,19 +401,13 @@ final class ReplicaRepairFinder {
     Set<String> machines = new HashSet<>();
     List<WorkerId> candidates =
         Stream.concat(staying.stream(), partners)
-            .filter(worker -> machines.add(specOf(worker).machine()))
+            .filter(worker -> machines.add(topology.worker(worker).orElseThrow().spec().machine()))
             .toList();
     List<WorkerId> home = new ArrayList<>(candidates.stream().limit(Copyset.COPIES).toList());
-    candidates.stream()
-        .filter(worker -> !specOf(worker).rack().equals(specOf(home.getFirst()).rack()))
-        .findFirst()
-        .filter(inAnotherRack -> !home.contains(inAnotherRack))
-        .ifPresent(inAnotherRack -> home.set(home.size() - 1, inAnotherRack));
+    racks
+        .secondRackFor(home, candidates, placed::contains)
+        .ifPresent(other -> home.add(Math.min(home.size(), Copyset.COPIES - 1), other));
     home.addAll(topology.spares(home, Copyset.COPIES - home.size()));
-    return home;
-  }
-
-  private WorkerSpec specOf(WorkerId worker) {
-    return topology.worker(worker).orElseThrow().spec();
+    return home.stream().limit(Copyset.COPIES).toList();
   }
 }

@@ -15,7 +15,8 @@ import java.util.stream.Stream;
 /**
  * Remembers, for each worker, the last topology that may have changed where its files belong. A
  * file that was at home can only be unsettled through one of its holders: that one has died,
- * returned or moved, or has lost its place in a copyset.
+ * returned or moved, or has lost its place in a copyset. The exception is a second rack, which any
+ * file may have lacked.
  */
 final class TopologyChangeTracker {
   private final Map<WorkerId, Long> changedAt = new HashMap<>();
@@ -39,8 +40,9 @@ final class TopologyChangeTracker {
       Sets.symmetricDifference(before.placed(), after.placed())
           .forEach(worker -> changedAt.put(worker, version));
     }
+    boolean hasSecondRack = after.racks().hasGainedSecondRackSince(before.racks());
     for (RegisteredWorker worker : after.topology().workers().values()) {
-      if (!before.topology().worker(worker.id()).equals(Optional.of(worker))) {
+      if (hasSecondRack || !before.topology().worker(worker.id()).equals(Optional.of(worker))) {
         changedAt.put(worker.id(), version);
       }
     }

@@ -195,10 +195,9 @@ final class NightEvidenceTest {
     String text = "INSERT INTO t TABLE source; UPDATE t SET k = 10 * k";
     nights.run(1, text).succeeded();
     nights.execute(around.formatted(restore));
-    nights.execute("INSERT INTO t VALUES (6)");
 
     nights.run(1, text).succeeded();
-    assertThat(rows()).containsExactly("10", "50", "60");
+    assertThat(rows()).containsExactly("10", "50");
     assertThat(nights.run(1, text).succeeded()).doesNotContain("rerun");
   }
 
@@ -211,6 +210,36 @@ final class NightEvidenceTest {
     nights.execute(afterNight);
 
     assertThat(nights.run(1, "INSERT INTO t TABLE source").succeeded()).doesNotContain("rerun");
+    assertThat(rows()).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norAfterWhatHasBeenWrittenSince(boolean isNextNight) throws Exception {
+    String text = "CREATE OR REPLACE TABLE t AS SELECT ${DAY} AS k";
+    String restore = restoreToPresent();
+    nights.run(1, text).succeeded();
+    nights.execute(restore);
+    if (isNextNight) {
+      nights.run(2, text).succeeded();
+    } else {
+      nights.execute("INSERT INTO t VALUES (2)");
+    }
+
+    assertStale(nights.run(1, text), "RESTORE.*lose what others have written");
+    assertThat(rows()).containsExactly("2");
+  }
+
+  @Test
+  void norOnTopOfItsOwnFirstResult() throws Exception {
+    String beforeNight = restoreToPresent();
+    nights.run(1, "INSERT INTO t VALUES (1)").succeeded();
+    String afterNight = restoreToPresent();
+    nights.execute(beforeNight);
+    nights.run(1, "INSERT INTO t VALUES (1)").succeeded();
+    nights.execute(afterNight);
+
+    assertStale(nights.run(1, "INSERT INTO t VALUES (1)"), "RESTORE");
     assertThat(rows()).containsExactly("1");
   }
 

@@ -71,10 +71,12 @@ record NameTimelines(NightStore store, Namespace published) {
   /**
    * Writes outside nights share an entry. But a mend must be able to tell the appends that have
    * come since its plan, so those join neither an edit nor the end of a timeline that is copied.
+   * Nothing joins a RESTORE, which a night may take back only if nobody has written since.
    */
   private boolean mayJoin(String name, NameWrite first, NameWrite next) {
     return first.step().equals(StepId.NOBODY)
         && first.original().isEmpty()
+        && !first.isRestore()
         && !(isCareful()
             && next.onlyAppends()
             && (!first.onlyAppends() || store.copiedThrough(name) == first.at()));

@@ -101,6 +101,10 @@ public record NameWrite(
     return extent == WriteExtent.OBJECT || extent == WriteExtent.ALL_ROWS;
   }
 
+  public boolean isRestore() {
+    return !restored.isEmpty() && !restored.equals(DROPPED);
+  }
+
   /** Whether it may have changed more than rows. */
   public boolean redefines() {
     return extent == WriteExtent.OBJECT || extent == WriteExtent.DEFINITION;

@@ -22,18 +22,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Takes one batch of a plan to its end: as a job under a key, or on a branch. Any thread may use
  * it.
  */
-record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
+record BatchSender(NightPlan plan, RetryingJobSubmitter cluster, StepClocks clocks) {
   private static final Set<String> RACES =
       Set.of(SqlState.RERUN_OVERTAKEN.code(), SqlState.SERIALIZATION_FAILURE.code());
 
   /** By the names that the driver gives them. */
   private static final Map<String, String> JSON_TYPES = Map.of("json", "json", "_json", "json[]");
+
+  BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
+    this(plan, cluster, new StepClocks(plan.steps(), plan.decisions()));
+  }
 
   Map<NightMember, JobGraphRunner.Result> send(NightPlan.Batch batch) {
     Map<NightMember, JobGraphRunner.Result> results = new LinkedHashMap<>();
@@ -197,16 +200,12 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
         "a later write to %s cannot be kept".formatted(name), SqlState.RERUN_OVERTAKEN.code());
   }
 
-  /** The job, with the clock that it had before, or else that of the job which it corrects. */
+  /** The job, with the setting that gives it a recorded clock. */
   private ScriptJob inItsMoment(NightMember step) {
     ScriptJob job = plan.sendingOf(step);
-    return Stream.concat(Stream.of(step), plan.steps().correctedBy(step).stream())
-        .filter(it -> it.isDone() && !plan.decisions().resumed.contains(it))
-        .findFirst()
-        .map(
-            first ->
-                "SET %s = '%d/%d'"
-                    .formatted(StepMoment.REPEAT_SETTING, first.id.night(), first.id.step()))
+    return clocks
+        .sourceFor(step)
+        .map(id -> "SET %s = '%d/%d'".formatted(StepMoment.REPEAT_SETTING, id.night(), id.step()))
         .map(setting -> job.under(StatementParser.parseOne(setting)))
         .orElse(job);
   }

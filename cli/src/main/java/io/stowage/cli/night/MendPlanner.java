@@ -116,6 +116,7 @@ final class MendPlanner {
       if (rearranges()) {
         return false;
       }
+      new Watermarks(steps, timelines, decisions).require();
       timelines.values().forEach(timeline -> replayOf(timeline).require());
       List.copyOf(decisions.running.keySet())
           .forEach(step -> outside.require(step, forced.contains(step)));

@@ -41,6 +41,7 @@ final class NightSeries {
   private final Map<String, NightReply.NameTimeline> timelines = new HashMap<>();
   private final Map<NightCall, Boolean> verdicts = new HashMap<>();
   private final Set<String> knownStates = new HashSet<>();
+  private final Map<String, List<Watermarks.Column>> columns = new HashMap<>();
   private long since;
   private int edition;
 
@@ -169,6 +170,10 @@ final class NightSeries {
     return step.id.night() == own.id()
         ? step.title()
         : step.title() + " of " + nameOf(step.id.night());
+  }
+
+  List<Watermarks.Column> columnsOf(String table) {
+    return columns.computeIfAbsent(table, cluster::columnsOf);
   }
 
   /** Without SELECT, no version of a table is found, however long it is kept. */

@@ -12,8 +12,8 @@ import java.util.Set;
 
 /**
  * Finds the steps whose writes somebody has taken back with a RESTORE. If that went back to a state
- * of the timeline, they can run on the table as it is. Any other state, such as one from before a
- * mend, may have rows of theirs.
+ * of the timeline, and nobody has written since, they run on the table as it is. Any other state,
+ * such as one from before a mend, may have rows of theirs.
  */
 record RestoredWrites(NightSteps steps, MendDecisions decisions, WantedTimeline timeline) {
   /** Adds to the decisions, and says whether there are new steps that run on the table as it is. */
@@ -24,32 +24,74 @@ record RestoredWrites(NightSteps steps, MendDecisions decisions, WantedTimeline 
     // The newest RESTORE may have undone an earlier one, which is then passed over.
     for (int at = writes.size() - 1; at >= 0; at--) {
       NameWrite restore = writes.get(at);
-      if (restore.restored().isEmpty()
-          || restore.restored().equals(NameWrite.DROPPED)
-          || !timeline.isOfOutsider(restore)) {
+      if (!restore.isRestore() || !timeline.isOfOutsider(restore)) {
         steps.member(restore.step()).ifPresent(seen::add);
         continue;
       }
       int from = Iterables.indexOf(writes, it -> it.before().equals(restore.restored()));
-      for (NameWrite write : writes.subList(Math.clamp(from, 0, at), at)) {
-        Optional<NightMember> step =
-            steps
-                .member(write.step())
-                .filter(it -> it.own.isPresent() && !decisions.heldBack.containsKey(it))
-                .filter(it -> !seen.contains(it) && write.extent() != WriteExtent.NONE);
-        if (step.isPresent() && from >= 0) {
-          isNews |= decisions.asIs.put(step.get(), timeline.name);
-        } else if (step.isPresent() && write.author().job() > jobOf(restore.restored())) {
-          var why =
-              new Staleness(
-                  Staleness.Cause.EDITED, timeline.name, "a RESTORE has taken the job's rows back");
-          decisions.obstacles.add(new MendDecisions.Obstacle(step.get(), why, Optional.empty()));
-        }
-      }
+      List<NightMember> takenBack =
+          writes.subList(Math.clamp(from, 0, at), at).stream()
+              .filter(write -> write.extent() != WriteExtent.NONE)
+              .filter(write -> from >= 0 || write.author().job() > jobOf(restore.restored()))
+              .flatMap(write -> steps.member(write.step()).stream())
+              .filter(
+                  it ->
+                      it.own.isPresent()
+                          && !decisions.heldBack.containsKey(it)
+                          && !seen.contains(it))
+              .distinct()
+              .toList();
+      boolean hasNoRowsOfTheirs =
+          from >= 0
+              && writes.subList(0, from).stream()
+                  .map(NameWrite::step)
+                  .noneMatch(
+                      id ->
+                          steps.isWithdrawn(id)
+                              || takenBack.stream().anyMatch(it -> it.id.equals(id)));
+      isNews |= require(takenBack, hasNoRowsOfTheirs, writes.subList(at + 1, writes.size()));
       at = from < 0 ? at : Math.min(from, at);
     }
     requireNotDropped(writes);
     return isNews;
+  }
+
+  /**
+   * Unless the user insists, no step runs after what outsiders or later nights have written since.
+   */
+  private boolean require(List<NightMember> takenBack, boolean mayRun, List<NameWrite> since) {
+    NightSeries series = steps.series();
+    boolean isLast =
+        since.stream()
+            .filter(write -> write.extent() != WriteExtent.NONE)
+            .allMatch(
+                write ->
+                    series
+                        .rankOf(write.step().night())
+                        .filter(it -> it <= series.ownRank())
+                        .isPresent());
+    if (mayRun
+        && (isLast
+            || takenBack.stream()
+                .allMatch(it -> decisions.asIs.containsEntry(it, timeline.name)))) {
+      return !takenBack.stream()
+          .filter(it -> decisions.asIs.put(it, timeline.name))
+          .toList()
+          .isEmpty();
+    }
+    var why =
+        new Staleness(
+            Staleness.Cause.EDITED, timeline.name, "a RESTORE has taken the job's rows back");
+    takenBack.stream()
+        .limit(1)
+        .forEach(
+            first ->
+                decisions.obstacles.add(
+                    new MendDecisions.Obstacle(
+                        first,
+                        why,
+                        Optional.of(first).filter(_ -> mayRun && takenBack.size() == 1))));
+    return false;
   }
 
   /**

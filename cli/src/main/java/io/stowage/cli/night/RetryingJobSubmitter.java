@@ -345,6 +345,10 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         });
   }
 
+  List<Watermarks.Column> columnsOf(String table) {
+    return ask(connection -> Watermarks.columnsOf(table, connection));
+  }
+
   /** For a statement whose tag has no count. */
   private long rowsWrittenUnder(String key) {
     return figureUnder(key, "max(output_rows)");

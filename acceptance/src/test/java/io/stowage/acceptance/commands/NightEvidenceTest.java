@@ -79,6 +79,24 @@ final class NightEvidenceTest {
     assertThat(nights.run(1, text).succeeded()).doesNotContain("rerun");
   }
 
+  @Test
+  void noRerunOfItsTableLosesThemInSilence() throws Exception {
+    String text =
+        """
+        CREATE OR REPLACE TABLE stage (k int);
+        COPY stage FROM '@/in' (FORMAT csv, HEADER, LEDGER stage_files);
+        INSERT INTO t TABLE stage""";
+    nights.run(1, text).succeeded();
+    nights.remove("in/1.csv");
+    String corrected = text.replace("k int", "k bigint");
+
+    ExternalProcessRun stale = nights.run(1, corrected);
+    assertStale(stale, "");
+    assertThat(adviceOf(stale)).isEmpty();
+    assertThat(nights.run(1, corrected, "--rerun=day.sql:1").failed()).contains("an input is gone");
+    assertThat(rows()).containsExactly("1", "2");
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -198,6 +216,11 @@ final class NightEvidenceTest {
 
     nights.run(1, text).succeeded();
     assertThat(rows()).containsExactly("10", "50");
+    assertThat(nights.run(1, text).succeeded()).doesNotContain("rerun");
+
+    nights.execute("INSERT INTO source VALUES (2)");
+    nights.run(1, text).succeeded();
+    assertThat(rows()).containsExactly("10", "20", "50");
     assertThat(nights.run(1, text).succeeded()).doesNotContain("rerun");
   }
 

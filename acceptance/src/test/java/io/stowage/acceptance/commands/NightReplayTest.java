@@ -259,6 +259,19 @@ final class NightReplayTest {
   }
 
   @Test
+  void andAfterAnAppendThatTheMendHasOnlyCarried() throws Exception {
+    nights.execute("CREATE TABLE dim AS SELECT 0 AS opened, 0 AS closed");
+    String text =
+        "UPDATE dim SET closed = ${DAY} * factor WHERE closed = 0; INSERT INTO dim VALUES (${DAY}, 0)";
+    for (String factor : List.of("1", "10")) {
+      for (int day = 1; day <= 3; day++) {
+        nights.run(day, text.replace("factor", factor)).succeeded();
+      }
+    }
+    assertThat(nights.column("SELECT closed FROM dim")).containsExactly("0", "10", "20", "30");
+  }
+
+  @Test
   void anExpiredVersionIsNotMadeAnewByEarlierNights() throws Exception {
     nights.execute("CREATE TABLE prices AS SELECT 1 AS price; CREATE TABLE sales (k int)");
     String text = "INSERT INTO sales SELECT k * price FROM read_csv('@/${DAY}.csv'), prices";
@@ -336,6 +349,14 @@ final class NightReplayTest {
       assertThat(nights.column(sales)).containsExactly("large 2", "small 1");
       nights.run(1, text, "--ignore-changes", "--rerun=sales").succeeded();
       assertThat(nights.column(sales)).containsExactly("large 2", "small 10");
+
+      nights.execute("CREATE TABLE snapshots (segment text)");
+      String snapshot =
+          "INSERT INTO snapshots SELECT '${DAY} ' || segment FROM read_postgres('ops', 'customers')";
+      nights.backfill(1, snapshot).succeeded();
+      source.execute("UPDATE customers SET segment = 'key'");
+      assertStale(nights.backfill(2, snapshot), "later dates.*add --ignore-changes");
+      assertThat(nights.column("TABLE snapshots")).containsExactly("2027-01-01 large");
     }
   }
 

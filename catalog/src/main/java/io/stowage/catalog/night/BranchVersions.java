@@ -13,17 +13,12 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Gives the steps that a branch replays the versions which they have read, and keeps those which
  * the next nights will need.
  */
 record BranchVersions(NightBranch branch) {
-  /** The state that a job has left, which is the only kind that an entry of the history has. */
-  private static final Pattern LEFT_BY_JOB = Pattern.compile("\\d+\\.(\\d+)");
-
   boolean canShow(NightCall.CanShow call) {
     return find(call.name(), call.state()).isPresent();
   }
@@ -56,18 +51,13 @@ record BranchVersions(NightBranch branch) {
   }
 
   void keep(String name) {
-    Optional<NameDraft> draft =
-        draftOf(name)
-            .filter(it -> it.rewinding().isPresent() && !it.writes().isEmpty())
-            .filter(it -> it.writes().getLast().at() == 0);
-    Matcher state = LEFT_BY_JOB.matcher(draft.map(NameDraft::state).orElse(""));
-    if (state.matches()) {
-      withoutLaterWrites(draft.orElseThrow())
-          .ifPresent(
-              version ->
-                  InterimVersions.keep(
-                      branch.names(), name, version, Long.parseLong(state.group(1))));
-    }
+    draftOf(name)
+        .filter(it -> it.rewinding().isPresent() && !it.writes().isEmpty())
+        .ifPresent(
+            draft ->
+                withoutLaterWrites(draft)
+                    .ifPresent(
+                        it -> InterimVersions.keep(branch.names(), name, it, draft.state())));
   }
 
   /**

@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Streams;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
@@ -45,7 +47,7 @@ final class HistoryIndex {
   /** By table, in a backup, which has no entries. */
   private static final PageKey LAST_ROW_CHANGES = PageKey.section('Y').and("changed");
 
-  /** The serial numbers of the entries that are {@link InterimVersions}. */
+  /** The states of the entries that are {@link InterimVersions}, by their serial numbers. */
   private static final PageKey INTERIMS = PageKey.section('Y').and("interim");
 
   private static final PageKey ENTRIES = PageKey.section('E');
@@ -142,8 +144,16 @@ final class HistoryIndex {
     pages.remove(COLUMN_IDS.and(entry.tableId()).and(entry.version()));
   }
 
-  void markInterim(HistoryEntry entry) {
-    pages.add(INTERIMS.and(entry.serial()));
+  void markInterim(HistoryEntry entry, String state) {
+    pages.put(INTERIMS.and(entry.serial()), state.getBytes(UTF_8));
+  }
+
+  /** As in a receipt. No job has published an interim version, so its state is stored. */
+  String stateOf(HistoryEntry entry) {
+    return pages
+        .get(INTERIMS.and(entry.serial()))
+        .map(ByteString::toStringUtf8)
+        .orElseGet(() -> ReceiptWriter.stateOf(entry));
   }
 
   boolean isInterim(HistoryEntry entry) {

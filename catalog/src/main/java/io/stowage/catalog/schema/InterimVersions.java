@@ -1,5 +1,7 @@
 package io.stowage.catalog.schema;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import io.stowage.catalog.paging.PageKey;
@@ -22,11 +24,11 @@ import java.util.Optional;
  * Until then, each is kept under a serial number without an entry.
  */
 public final class InterimVersions {
-  /** A table as a job has left it. */
-  record Interim(long job, TableVersion version) {}
+  /** {@code state} is the one by which the table's timeline knows the version. */
+  record Interim(String state, TableVersion version) {}
 
-  /** The job and the table, by transaction, table and serial number. */
-  private static final PageKey JOBS = PageKey.section('Q').and("interim");
+  /** The table and the state, by transaction, table and serial number. */
+  private static final PageKey STATES = PageKey.section('Q').and("interim");
 
   private final TableMetadataStore tables;
   private final PagedSortedMap pages;
@@ -37,7 +39,7 @@ public final class InterimVersions {
   }
 
   /** Keeps a version of a transaction's table, whose files are live. */
-  public static void keep(Namespace names, String name, TableVersion version, long job) {
+  public static void keep(Namespace names, String name, TableVersion version, String state) {
     TableMetadataStore tables = names.objects().tables();
     long serial = names.objects().history().index().add(HistoryIndex.Total.LAST_SERIAL, 1);
     long id = names.idOf(name);
@@ -45,18 +47,18 @@ public final class InterimVersions {
     tables
         .historyPages()
         .put(
-            JOBS.and(names.scope().transaction()).and(id).and(serial),
-            Bytes.concat(Longs.toByteArray(job), Longs.toByteArray(id)));
+            STATES.and(names.scope().transaction()).and(id).and(serial),
+            Bytes.concat(Longs.toByteArray(id), state.getBytes(UTF_8)));
   }
 
   /** Those with the name and the columns of the version that is published, oldest first. */
   List<Interim> before(Table published, long transaction, long id) {
     return pages
-        .under(JOBS.and(transaction).and(id))
+        .under(STATES.and(transaction).and(id))
         .map(
             entry ->
                 new Interim(
-                    Longs.fromByteArray(entry.value().toByteArray()),
+                    entry.value().substring(Long.BYTES).toStringUtf8(),
                     tables.keptVersions().version(entry.key().lastNumber())))
         .filter(
             it ->
@@ -69,14 +71,14 @@ public final class InterimVersions {
   /** The ids of the tables that have any. */
   List<Long> tablesOf(long transaction) {
     return pages
-        .under(JOBS.and(transaction))
-        .map(entry -> Longs.fromByteArray(entry.value().substring(Long.BYTES).toByteArray()))
+        .under(STATES.and(transaction))
+        .map(entry -> Longs.fromByteArray(entry.value().toByteArray()))
         .distinct()
         .toList();
   }
 
   void forget(long transaction) {
-    for (PagedSortedMap.Entry entry : pages.under(JOBS.and(transaction)).toList()) {
+    for (PagedSortedMap.Entry entry : pages.under(STATES.and(transaction)).toList()) {
       tables.keptVersions().release(entry.key().lastNumber());
       pages.remove(entry.key());
     }

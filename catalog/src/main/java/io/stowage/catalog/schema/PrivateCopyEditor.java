@@ -42,7 +42,7 @@ public record PrivateCopyEditor(Namespace names, UserIdentity user) {
         .history()
         .index()
         .newestFirst(id)
-        .filter(entry -> ReceiptWriter.stateOf(entry).equals(state))
+        .filter(entry -> objects().history().index().stateOf(entry).equals(state))
         .findFirst()
         .filter(reader::mayRead)
         .map(reader::read);

@@ -57,7 +57,7 @@ public record ReceiptWriter(Namespace names) {
   public String stateOfPast(String source) {
     return PastTableName.parse(source)
         .flatMap(new PastTableReader(names.objects(), UserIdentity.ADMIN)::entryOf)
-        .map(ReceiptWriter::stateOf)
+        .map(names.objects().history().index()::stateOf)
         .orElse("");
   }
 

@@ -447,12 +447,12 @@ public final class TableHistory {
           new TableState(
               interim.version(), after.goals(), after.attributes(), after.keeperOfBounds());
       long lastSerial = index.total(HistoryIndex.Total.LAST_SERIAL);
-      record(id, previous, Optional.of(next), after.attributes(), interim.job(), now);
+      record(id, previous, Optional.of(next), after.attributes(), 0, now);
       index
           .newestFirst(id)
           .findFirst()
           .filter(it -> it.serial() > lastSerial)
-          .ifPresent(index::markInterim);
+          .ifPresent(entry -> index.markInterim(entry, interim.state()));
       previous = Optional.of(next);
     }
     record(id, previous, Optional.of(after), after.attributes(), lastJob, now);

@@ -37,7 +37,7 @@ final class BranchCalls {
     boolean isOpen = false;
     boolean isChanged = false;
     boolean isRewound = false;
-    // That of the step which has made the branch's latest write, unless one was carried after it.
+    // That of the branch's latest write, if one of its steps has written on the branch.
     Optional<Long> lastNight = Optional.empty();
     for (int point = 0; point <= timeline.slots.size(); point++) {
       long position = timeline.positionOf(point);
@@ -99,11 +99,9 @@ final class BranchCalls {
           && slot.write().isPresent()
           && slot.author() != WantedTimeline.Author.UNDONE) {
         isChanged &= !timeline.shields(point);
-        lastNight = Optional.empty();
-        addCarry(
-            due,
-            slot.write().get().at(),
-            isChanged && replay.movesRows(point, replay.runningUsers()));
+        boolean movesRows = isChanged && replay.movesRows(point, replay.runningUsers());
+        lastNight = lastNight.filter(it -> movesRows && it == slot.write().get().step().night());
+        addCarry(due, slot.write().get().at(), movesRows);
       }
     }
     if (isOpen && !isChanged) {

@@ -60,7 +60,8 @@ final class MendPlanner {
 
   /** Fills the decisions, and returns how the names that running steps use are to be replayed. */
   List<NameReplay> plan() {
-    var advice = new StaleAdvice(request, this::trial, Set.copyOf(decisions.heldBack.keySet()));
+    var advice =
+        new StaleAdvice(request, decisions, this::trial, Set.copyOf(decisions.heldBack.keySet()));
     decide();
     hindrances.forEach(
         (root, obstacle) ->
@@ -145,7 +146,8 @@ final class MendPlanner {
 
   /** Says whether it has decided something for which the timelines must be arranged anew. */
   private boolean rearranges() {
-    boolean isSo = false;
+    boolean isSo = decisions.resumed.removeIf(decisions.asIs::containsKey);
+    decisions.resumed.forEach(this::requireEarlierLoad);
     for (WantedTimeline timeline : timelines.values()) {
       isSo |= request.followsChanges() && new RestoredWrites(steps, decisions, timeline).require();
       isSo |= new LateRows(timeline, decisions).require(request.followsChanges());
@@ -155,6 +157,22 @@ final class MendPlanner {
             decisions.running.keySet().stream()
                 .filter(step -> !decisions.asIs.containsKey(step) && outside.mustResume(step))
                 .toList());
+  }
+
+  /**
+   * A step that takes the table as it is would come after the rows that a resumed COPY relies on.
+   */
+  private void requireEarlierLoad(NightMember copy) {
+    var why =
+        new Staleness(
+            Staleness.Cause.GONE, Staleness.FILES, "files that %s read".formatted(copy.title()));
+    decisions.asIs.entries().stream()
+        .filter(it -> it.getKey().order < copy.order && copy.mayWrite().contains(it.getValue()))
+        .map(Map.Entry::getKey)
+        .filter(decisions::runs)
+        .forEach(
+            step ->
+                decisions.obstacles.add(new MendDecisions.Obstacle(step, why, Optional.of(copy))));
   }
 
   /** Says whether there are new ones. The record tells what a step that is done has read. */

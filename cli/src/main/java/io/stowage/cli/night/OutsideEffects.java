@@ -170,27 +170,28 @@ final class OutsideEffects {
     recorded.targetsOf(step).forEach(name -> requireTarget(step, name));
   }
 
-  /** Once a later night has run, a source holds that night's rows, as far as anybody can tell. */
+  /**
+   * A source has only its present rows. Those are not a night's own once a later one has run, or is
+   * to run in the same backfill.
+   */
   private void requireComparableInputs(NightMember step) {
     NightSeries series = steps.series();
-    if (decisions.needsFormerInputs(step, series)) {
+    if (step.own.isEmpty()) {
       if (!files.areComparable(step)
-          || files.of(step).stream().anyMatch(it -> hasChanged(it, step))) {
+          || (decisions.needsFormerInputs(step, series)
+              && files.of(step).stream().anyMatch(it -> hasChanged(it, step)))) {
         lose(step, "what %s read may have changed since".formatted(series.titleOf(step)));
       }
     } else if ((step.isDone() || !steps.correctedBy(step).isEmpty())
         && !decisions.done.contains(step.id)
         && !files.areComparable(step)) {
-      series.laterNights().stream()
-          .map(series::nameOf)
-          .filter(night -> !decisions.backfilled.contains(night))
+      Stream.concat(
+              series.laterNights().stream().map(series::nameOf).map("%s has run since"::formatted),
+              decisions.backfilled.stream()
+                  .filter(night -> night.compareTo(series.own().name()) > 0)
+                  .map(_ -> "the backfill has later dates"))
           .findFirst()
-          .ifPresent(
-              night ->
-                  lose(
-                      step,
-                      "its source has only its present rows, and %s has run since"
-                          .formatted(night)));
+          .ifPresent(later -> lose(step, "its source has only its present rows, and " + later));
     }
   }
 

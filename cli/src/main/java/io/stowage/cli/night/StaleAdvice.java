@@ -4,6 +4,7 @@ import com.google.common.base.Suppliers;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.model.schema.WriteExtent;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
@@ -18,6 +19,7 @@ final class StaleAdvice {
   private static final int MOST_TRIALS = 20;
 
   private final RerunRequest request;
+  private final MendDecisions decided;
   private final BiFunction<RerunRequest, Set<NightMember>, MendDecisions> planner;
   private final Set<NightMember> heldBackAnyway;
   private final Supplier<MendDecisions> ignoringChanges;
@@ -28,9 +30,11 @@ final class StaleAdvice {
    */
   StaleAdvice(
       RerunRequest request,
+      MendDecisions decided,
       BiFunction<RerunRequest, Set<NightMember>, MendDecisions> planner,
       Set<NightMember> heldBackAnyway) {
     this.request = request;
+    this.decided = decided;
     this.planner = planner;
     this.heldBackAnyway = heldBackAnyway;
     ignoringChanges =
@@ -59,11 +63,21 @@ final class StaleAdvice {
     return !decisions.runs(step) && !decisions.heldBack.containsKey(step);
   }
 
+  /** A command that would leave another step stale in its place is no help. */
   private boolean helps(NightMember remedy, NightMember stale) {
     List<String> forced =
         Stream.concat(request.forced().stream(), Stream.of(remedy.job().origin())).toList();
     MendDecisions tried = planner.apply(request.forcing(forced), heldBackAnyway);
-    return tried.runs(remedy) && !tried.heldBack.containsKey(stale);
+    return tried.runs(remedy)
+        && !tried.heldBack.containsKey(stale)
+        && tried.heldBack.entrySet().stream()
+            .allMatch(
+                it ->
+                    it.getValue().isEmpty()
+                        || decided
+                            .heldBack
+                            .getOrDefault(it.getKey(), Optional.empty())
+                            .isPresent());
   }
 
   private static String lossBy(NightMember step, Staleness why) {

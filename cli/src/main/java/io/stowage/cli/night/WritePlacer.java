@@ -1,5 +1,8 @@
 package io.stowage.cli.night;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Lists;
+import com.google.common.collect.Multiset;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.StepId;
@@ -67,6 +70,7 @@ final class WritePlacer {
     NightSeries series = steps.series();
     Map<StepId, Long> latest =
         writes.stream().collect(Collectors.toMap(NameWrite::step, NameWrite::at, Math::max));
+    Multiset<StepId> writeCounts = HashMultiset.create(Lists.transform(writes, NameWrite::step));
     Set<Long> outOfTurn = new HashSet<>();
     long last = 0;
     for (NameWrite write : writes) {
@@ -110,7 +114,9 @@ final class WritePlacer {
         long before = steps.member(write.step()).orElseThrow().order - 1;
         slot = new Slot(before, Optional.of(write), Optional.empty(), Author.SERIES);
       } else if (step.filter(it -> it.own.isPresent()).isPresent()) {
-        if (write.author().asIs()) {
+        // What the step wrote before it ran as things were stays settled through later mends.
+        if (write.author().asIs()
+            || (writeCounts.count(write.step()) > 1 && !step.get().hasLedger())) {
           last = Math.min(last, settleBefore(step.get().order));
         }
         slot =

@@ -90,10 +90,12 @@ final class InProcessCatalogGroup implements AutoCloseable {
         .forEach(member -> running.put(member, CatalogServer.start(config(member, false))));
   }
 
+  /** A close waits only briefly for its sockets, which the end of a process would take along. */
   void stop(int... members) {
     IntStream.of(members)
         .parallel()
         .forEach(member -> Objects.requireNonNull(running.remove(member)).close());
+    await(() -> IntStream.of(members).allMatch(member -> isFree(seeds.get(member).port())));
   }
 
   int leader() {
@@ -236,12 +238,21 @@ final class InProcessCatalogGroup implements AutoCloseable {
         // The claim comes first, since even a probe could keep another group's member from
         // starting.
         CLAIMS.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
-        new ServerSocket(port).close();
-        return NodeAddress.loopback(port);
+        if (isFree(port)) {
+          return NodeAddress.loopback(port);
+        }
       } catch (IOException _) {
         // Taken; draw another.
       }
     }
     throw new IllegalStateException("no free port");
+  }
+
+  private static boolean isFree(int port) {
+    try (var _ = new ServerSocket(port)) {
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
   }
 }

@@ -676,5 +676,5 @@ A model that wrote none of the product's code ran them at 8d2475ac8, each once, 
 It also wrote a load and a checker of its own for what the check does not send: held INSERTs and upserts, gathered batches, ledgers, REPEATABLE READ, and racing writers of subpartitions and refreshes.
 Two runs of 300 s, with 17 kills, 12 pauses and 8 cuts between them, broke nothing. That checker was not tried on forged records. Under 42 pauses and 9 kills, 872 generated queries agreed with PostgreSQL.
 
-**Cases without faults broke six promises:** P7 and P252 by `sql-volatile-function-misses-rows-of-its-insert`, P26 and P453 by [`snapshot-reader-is-denied-after-new-grant`](bugs/snapshot-reader-is-denied-after-new-grant.md),
+**Cases without faults broke six promises:** P7 and P252 by [`sql-volatile-function-misses-rows-of-its-insert`](bugs/sql-volatile-function-misses-rows-of-its-insert.md), P26 and P453 by [`snapshot-reader-is-denied-after-new-grant`](bugs/snapshot-reader-is-denied-after-new-grant.md),
 and P30 and P512 by [`plan-share-of-total-in-transformed-join-runs-naive`](bugs/plan-share-of-total-in-transformed-join-runs-naive.md). P40 was not judged: one planning took 14 s, but that includes faults.

@@ -42,6 +42,7 @@ public final class AccessCommandExecutor {
   private final boolean datesGrants;
   private final boolean hasRoles;
   private final ObjIntConsumer<String> requireShareOfGrants;
+  private final BiConsumer<String, String> requireRoomToOwn;
   private final UserCompanions companions;
   private final LongFunction<JobRecord> jobs;
   private final Supplier<Stream<JobRecord>> unfinishedJobs;
@@ -51,6 +52,7 @@ public final class AccessCommandExecutor {
       AccessControl accessControl,
       int clusterVersion,
       ObjIntConsumer<String> requireShareOfGrants,
+      BiConsumer<String, String> requireRoomToOwn,
       UserCompanions companions,
       LongFunction<JobRecord> jobs,
       Supplier<Stream<JobRecord>> unfinishedJobs,
@@ -59,6 +61,7 @@ public final class AccessCommandExecutor {
     this.datesGrants = clusterVersion >= SoftwareRelease.DATED_GRANTS_VERSION;
     this.hasRoles = clusterVersion >= SoftwareRelease.ROLES_VERSION;
     this.requireShareOfGrants = requireShareOfGrants;
+    this.requireRoomToOwn = requireRoomToOwn;
     this.companions = companions;
     this.jobs = jobs;
     this.unfinishedJobs = unfinishedJobs;
@@ -156,6 +159,7 @@ public final class AccessCommandExecutor {
           change.table())) {
         requireSuperuser(actor, "give an object to a role that could not have created it");
       }
+      requireRoomToOwn.accept(change.owner(), change.table());
     }
     return existing(change.owner()).name();
   }

@@ -97,6 +97,16 @@ public final class HistoryRetention {
     return index.bytesPaidBy(user);
   }
 
+  /** The part of that which is kept for the table with this id. */
+  public long bytesPaidFor(long table) {
+    return index
+        .keptOf(table)
+        .flatMap(entry -> entry.ending().stream())
+        .filter(ending -> ending.payer().isPresent())
+        .mapToLong(HistoryEntry.Ending::heldBytes)
+        .sum();
+  }
+
   /** The heap that eviction cannot free. */
   long heapBytes() {
     return MetadataSize.ENTRY * index.total(HistoryIndex.Total.GUARANTEED_VERSIONS);

@@ -269,6 +269,7 @@ final class JobIntake {
             accessControl,
             nodes.clusterVersion(),
             workspaces.memory()::requireRoomForGrants,
+            quotas::requireRoomToOwn,
             users,
             jobStore::get,
             () -> jobStore.unfinished().stream(),

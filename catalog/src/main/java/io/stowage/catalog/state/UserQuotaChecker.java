@@ -122,6 +122,18 @@ record UserQuotaChecker(
     requireRoom(owner, growth, "this table");
   }
 
+  /** Likewise, for the object with this key and the versions that its retention keeps. */
+  void requireRoomToOwn(String owner, String key) {
+    if (clusterVersion.getAsInt() >= SoftwareRelease.LIMITED_GIFTS_VERSION
+        && tables.table(key).isPresent()) {
+      String name = directory.nameOf(key);
+      requireRoom(
+          owner,
+          tables.bytes(key) + history.retention().bytesPaidFor(directory.idOf(name)),
+          "table \"%s\"".formatted(name));
+    }
+  }
+
   private void requireRoom(String name, long growth, String cause) {
     CatalogUser owner = accessControl.find(name).orElseThrow();
     long limit = owner.limit(UserLimit.MAX_STORED_BYTES);
@@ -155,6 +167,12 @@ record UserQuotaChecker(
     if (!StorageKeys.isPrivate(key) || ObjectNames.isTemporary(name) || copy.isEmpty()) {
       return tables.bytes(key);
     }
+    String original = StorageKeys.of(0, directory.idOf(directory.scopedNameOf(key)));
+    if (clusterVersion.getAsInt() >= SoftwareRelease.LIMITED_GIFTS_VERSION
+        && tables.table(original).isPresent()
+        && !accessControl.ownerOf(original).equals(accessControl.ownerOf(key))) {
+      return tables.bytes(key);
+    }
     long written =
         tables
             .manifest(key)
@@ -179,7 +197,6 @@ record UserQuotaChecker(
       return counted;
     }
     // CLONE, RESTORE and UNDROP give a table files without writing any. A rename gives it none.
-    String original = StorageKeys.of(0, directory.idOf(directory.scopedNameOf(key)));
     return tables
             .table(original)
             .filter(old -> old.layoutVersion() == copy.get().layoutVersion())

@@ -193,6 +193,47 @@ class RolesTest extends InMemoryClusterTestBase {
     assertThat(fay.error("UNDROP TABLE shared")).startsWith("42P01");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "BEGIN"})
+  void aMemberGivesHerRoleOnlyWhatFitsItsLimit(String begin) {
+    eve.run("CREATE TABLE a AS TABLE t; CREATE TABLE b AS TABLE t");
+    long bytes = Long.parseLong(eve.run("SELECT bytes FROM system.tables WHERE name = 'a'"));
+    admin.run("ALTER ROLE finance SET max_stored_bytes = " + bytes * 3 / 2);
+
+    eve.run(begin + "; ALTER TABLE a OWNER TO finance");
+    assertThat(eve.error("ALTER TABLE b OWNER TO finance")).startsWith("53400");
+    eve.run("ROLLBACK");
+    admin.run("ALTER TABLE a OWNER TO finance; ALTER TABLE b OWNER TO finance");
+  }
+
+  @Test
+  void theVersionsThatARetentionKeepsAreGivenWithTheirTable() {
+    eve.run("CREATE TABLE a AS TABLE t");
+    eve.run("ALTER TABLE a SET RETENTION '7 days'");
+    eve.run("TRUNCATE a");
+    admin.run("ALTER ROLE finance SET max_stored_bytes = 100");
+
+    assertThat(eve.error("ALTER TABLE a OWNER TO finance")).startsWith("53400");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"day", "week", "month", "year", "decade", "century", "millennium"})
+  void truncatingTheTimeOfAHiddenRowCannotFail(String period) {
+    admin.run(
+        """
+        CREATE TABLE pay (id INT, team INT, since TIMESTAMP);
+        INSERT INTO pay VALUES (1, 1, '2020-01-01'), (2, 2, '4714-11-24 BC');
+        CREATE TABLE open_teams AS SELECT 1 AS team;
+        CREATE VIEW open_pay AS SELECT id, since FROM pay JOIN open_teams USING (team);
+        GRANT SELECT ON open_pay TO eve""");
+
+    assertThat(
+            eve.run(
+                "SELECT count(*) FROM open_pay WHERE id = 2 AND date_trunc('%s', since) IS NULL"
+                    .formatted(period)))
+        .isEqualTo("0");
+  }
+
   @Test
   void membersHaveThePoolAndTheLimitsOfTheNearestRole() {
     admin.run("CREATE POOL slow WITH (share = 1); CREATE POOL quick WITH (share = 9)");

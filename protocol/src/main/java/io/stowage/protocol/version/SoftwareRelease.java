@@ -162,6 +162,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int CAREFUL_MENDS_VERSION = 9;
 
+  /** The cluster version from which a table is given only to an owner who has room for it. */
+  public static final int LIMITED_GIFTS_VERSION = 9;
+
   private static final int VERSION = 9;
 
   public static final SoftwareRelease CURRENT =

@@ -85,11 +85,12 @@ public final class AnalyzedQuery {
       RowChangeSyntax change, Table target, BindingEnvironment environment) {
     StatementBindingContext context =
         new StatementBindingContext(environment, change.target().resolution());
-    return new AnalyzedQuery(
-        context,
+    BoundQuery rows =
         context.orders.bind(
             () ->
-                context.wholeRows.bind(() -> new RowChangeBinder(context, change, target).bind())));
+                context.wholeRows.bind(() -> new RowChangeBinder(context, change, target).bind()));
+    context.volatileReads.requireNoneOf(target);
+    return new AnalyzedQuery(context, rows);
   }
 
   /** See {@link RowChangeBinder#countChanges}. */
@@ -182,6 +183,12 @@ public final class AnalyzedQuery {
   /** A field's DEFAULT for each row of the plan. */
   public Expr defaultOf(Field field) {
     return new StoredExpressionBinder(context).defaultOf(field, NameScope.outermost());
+  }
+
+  /** Throws if this query would have to see the rows that it inserts. */
+  public void requireIndependentOf(Table target) {
+    context.volatileReads.noteInserted(query.plan());
+    context.volatileReads.requireNoneOf(target);
   }
 
   /**

@@ -68,6 +68,7 @@ final class OnConflictBinder {
             .map(written -> new QueryBinder(context).bind(written, outer, inserted.targets()))
             .orElseGet(
                 () -> BoundQuery.of(RelationPlan.of(LogicalPlanBuilder.oneRow()), List.of()));
+    context.volatileReads.noteInserted(query.plan());
     LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, query.plan());
     rows = plan;
     row =

@@ -194,6 +194,7 @@ record RelationBinder(StatementBindingContext context) {
   }
 
   private BoundQuery scan(Table table) {
+    context.volatileReads.noteScanOf(table);
     BoundQuery scan = BoundQuery.scan(table, context.ids);
     for (TableConstraint key : table.constraints()) {
       if (key.kind() == TableConstraint.Kind.PRIMARY_KEY) {

@@ -141,7 +141,7 @@ public final class SqlFunctionBinder {
     boolean isPerRow =
         caller.scope().outwards().anyMatch(each -> !each.names().columns().isEmpty());
     BoundExpression value =
-        within(() -> value(parameters, isPerRow)).map(result -> substitute(result, standIns));
+        repeatedly(() -> value(parameters, isPerRow)).map(result -> substitute(result, standIns));
     bound.put(context.random.calls() == randomCalls ? sameCall : thisCall, List.of(value));
     return value;
   }
@@ -249,7 +249,9 @@ public final class SqlFunctionBinder {
         && !arguments.stream().allMatch(BoundExpression::isConstant)) {
       throw call.name().unsupported("a random argument here", "compute it in a subquery");
     }
-    BoundQuery present = within(() -> query(tree(), arguments));
+    Supplier<BoundQuery> body = () -> query(tree(), arguments);
+    BoundQuery present =
+        arguments.stream().allMatch(BoundExpression::isConstant) ? within(body) : repeatedly(body);
     BoundQuery known =
         new RelationBinder(context)
             .asKnownToCaller(
@@ -478,6 +480,13 @@ public final class SqlFunctionBinder {
 
   private SqlTimeZone creatorsZone() {
     return SqlTimeZone.ofSetting(function.timeZone());
+  }
+
+  /** Binds the body of a call that PostgreSQL may make for each row. */
+  private <T> T repeatedly(Supplier<T> work) {
+    return declared.volatility().equals("volatile")
+        ? context.volatileReads.within(function, () -> within(work))
+        : within(work);
   }
 
   /** As in PostgreSQL, a body that is a string is read anew by each caller. */

@@ -60,6 +60,7 @@ final class StatementBindingContext {
   final RandomValuePlanner random = new RandomValuePlanner(this);
   final RelationOrderPlanner orders = new RelationOrderPlanner(this);
   final WholeRowReferences wholeRows = new WholeRowReferences();
+  final VolatileReads volatileReads = new VolatileReads();
 
   private final NameResolution resolution;
   private final Deque<SqlTimeZone> zonesOfLiterals = new ArrayDeque<>();

@@ -233,6 +233,9 @@ record SinkOperatorBuilder(ClusterShape cluster) {
   }
 
   LogicalQuery insert(SqlStatement.Insert insert, Table table, AnalyzedQuery query) {
+    if (insert.replacedSubpartition().isEmpty()) {
+      query.requireIndependentOf(table);
+    }
     List<Column> columns =
         query.insertedInto(
             table,

@@ -63,6 +63,11 @@ public record FunctionDeclaration(
         .findAny();
   }
 
+  /** {@code immutable}, {@code stable} or {@code volatile}. */
+  public String volatility() {
+    return Stream.of("immutable", "stable").filter(words::contains).findFirst().orElse("volatile");
+  }
+
   /** What a function must keep when it is replaced. */
   public List<Field> signature() {
     String kind = (returnsSet ? "setof " : "") + CanonicalTableName.spelling(rowsOf);

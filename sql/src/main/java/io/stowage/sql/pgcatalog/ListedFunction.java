@@ -6,7 +6,6 @@ import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.FunctionDeclaration;
 import io.stowage.sql.pgtype.PgType;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /** A function in SQL. Its {@code text} starts with the name that it was created under. */
 public record ListedFunction(
@@ -41,14 +40,7 @@ public record ListedFunction(
         .constant("proparallel", "s")
         .with("proisstrict", each -> each.declared().words().contains("strict"))
         .with("proretset", each -> each.declared().returnsSet())
-        .with(
-            "provolatile",
-            each ->
-                Stream.of("immutable", "stable")
-                    .filter(each.declared().words()::contains)
-                    .findFirst()
-                    .orElse("volatile")
-                    .substring(0, 1))
+        .with("provolatile", each -> each.declared().volatility().substring(0, 1))
         .with("pronargs", each -> each.declared().parameters().size())
         .with(
             "prorettype",

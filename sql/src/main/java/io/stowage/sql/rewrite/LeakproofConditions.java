@@ -4,6 +4,7 @@ import io.stowage.columns.function.RuntimeErrorRisk;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides which of a reader's conditions may be evaluated for the rows that a view hides from her.
@@ -53,6 +55,11 @@ final class LeakproofConditions {
           ScalarFunction.TO_LOCAL_TIME,
           ScalarFunction.DATE_TRUNC,
           ScalarFunction.EXTRACT);
+
+  private static final List<Expr> LONG_PERIODS =
+      Stream.of("month", "quarter", "year", "decade", "century", "millennium")
+          .<Expr>map(Literal::text)
+          .toList();
 
   /** The columns whose computation can fail. */
   private final Set<Column> risky = new HashSet<>();
@@ -99,7 +106,19 @@ final class LeakproofConditions {
 
   private boolean canFail(Expr expr) {
     return RuntimeErrorRisk.of(expr) != RuntimeErrorRisk.NONE
-        || expr.columns().anyMatch(risky::contains);
+        || expr.columns().anyMatch(risky::contains)
+        || mayPrecedeFirstDay(expr);
+  }
+
+  /**
+   * The earliest day is a Monday in November, so a longer period than a week may begin before it.
+   * Other rewrites neglect that.
+   */
+  private static boolean mayPrecedeFirstDay(Expr expr) {
+    return expr instanceof FunctionCall call
+        && ((call.function() == ScalarFunction.DATE_TRUNC
+                && LONG_PERIODS.contains(call.argument(0)))
+            || call.arguments().stream().anyMatch(LeakproofConditions::mayPrecedeFirstDay));
   }
 
   private static boolean isPlain(Expr expr) {

@@ -14,7 +14,8 @@ The macro that gave dbt-postgres a layout turned contracts off, and a foreign ke
 | An adapter on dbt's `SQLAdapter` | **Chosen.** |
 
 ## What keeps a table from being patched
-- **Replacing its views.** A view's text has a hash of its query and columns, and is left alone while that holds.
+- **Defining a materialized view anew.** Its text has a hash of its query and of what each name in it stands for, and it is only refreshed while that holds. A plain view is left alone in the same way, although replacing it would not stop a patch, which compares plans.
+  Letting the coordinator patch a CREATE OR REPLACE whose definition is as stored would need no hash. That was tried and not committed: the catalog does not send the stored definition to such a statement.
 - **Adding its constraints again.** Their names have a hash of their definition, and only the difference is dropped or added. NOT NULL ends with a replacement, so it is a CHECK.
 - The test first expected a table with a contract to be patched on its second run. Its constraints come after its first rows, which counts as a change, so the third is the first patch.
 

@@ -1,5 +1,6 @@
 """A profile's settings, and the connections that are made from them."""
 
+import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
@@ -46,6 +47,41 @@ class StowageConnectionManager(SQLConnectionManager):  # type: ignore[misc]
     """Connections are in autocommit, since dbt sends BEGIN and COMMIT itself."""
 
     TYPE = "stowage"
+
+    _turn = threading.Lock()
+    _thread_in_turn: int | None = None
+
+    @contextmanager
+    def turn_at_dependents(self) -> Iterator[None]:
+        """For a DROP ... CASCADE. No other thread gets a turn until this one's transaction has ended.
+
+        Stowage locks nothing, so of two transactions that drop the same dependent view, one would fail with 40001.
+        """
+        if self._thread_in_turn != threading.get_ident():
+            self._turn.acquire()
+            self._thread_in_turn = threading.get_ident()
+        try:
+            yield
+        finally:
+            if not self.get_thread_connection().transaction_open:
+                self._end_turn()
+
+    def _end_turn(self) -> None:
+        if self._thread_in_turn == threading.get_ident():
+            self._thread_in_turn = None
+            self._turn.release()
+
+    def commit(self) -> Connection:
+        try:
+            return super().commit()
+        finally:
+            self._end_turn()
+
+    def release(self) -> None:
+        try:
+            super().release()
+        finally:
+            self._end_turn()
 
     @classmethod
     def open(cls, connection: Connection) -> Connection:

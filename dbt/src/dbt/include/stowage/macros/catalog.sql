@@ -1,4 +1,4 @@
-{# What dbt reads from the catalogs, and its comments and grants. #}
+{# What dbt reads from the catalogs, and its comments. #}
 
 {% macro stowage_literal(text) -%}
   '{{ text | replace("'", "''") }}'
@@ -8,17 +8,50 @@
   to_regclass({{ stowage_literal(relation.include(database=false) | string) }})
 {%- endmacro %}
 
-{# The names of what a view reads. As in all system tables, they have no quotes, and no schema if that is `public`. #}
+{# The relation's `schema` or `identifier` as the catalogs have it. SQL folds one that is not quoted. #}
+{% macro stowage_stored_name(relation, part) %}
+  {{ return(relation.path[part] if relation.quote_policy[part] else relation.path[part] | lower) }}
+{% endmacro %}
+
+{# The relation's name in system tables, which has no quotes, and no schema if that is `public`. #}
+{% macro stowage_listed_name(relation) -%}
+  {%- set schema, name = stowage_stored_name(relation, 'schema'), stowage_stored_name(relation, 'identifier') -%}
+  {{ stowage_literal(name if schema == 'public' else schema ~ '.' ~ name) }}
+{%- endmacro %}
+
+{# The listed names of what a view reads. That of a function ends in `()`. #}
 {% macro stowage_inputs_of(view) %}
-  {% set name = view.identifier if view.schema == 'public' else view.schema ~ '.' ~ view.identifier %}
-  {% set query = 'select input from system.view_inputs where view_name = ' ~ stowage_literal(name) %}
+  {% set query = 'select input from system.view_inputs where view_name = ' ~ stowage_listed_name(view) %}
   {{ return(run_query(query).rows | map('first') | sort) }}
 {% endmacro %}
 
-{% macro stowage_oid_of_input(name) -%}
-  {%- set schema, table = name.split('.') if '.' in name else ('public', name) -%}
-  to_regclass(quote_ident({{ stowage_literal(schema) }}) || '.' || quote_ident({{ stowage_literal(table) }}))
-{%- endmacro %}
+{#
+  Rows that change if one of these listed names comes to mean another object, or that object gets other columns.
+  A table's layout version also tells of a column that was renamed and has got its name back by a replacement.
+#}
+{% macro stowage_identities_of(names) %}
+  {% if not names %}{{ return([]) }}{% endif %}
+  {% set objects %}
+    {% for name in names %}
+      {% set schema, local = name.split('.') if '.' in name else ('public', name) %}
+      select {{ stowage_literal(name) }}, o.oid::bigint, a.attnum, a.attname, format_type(a.atttypid, a.atttypmod)
+      from pg_catalog.pg_namespace n
+        {% if name.endswith('()') %}
+          join pg_catalog.pg_proc o on o.pronamespace = n.oid and o.proname = {{ stowage_literal(local[:-2]) }}
+        {% else %}
+          join pg_catalog.pg_class o on o.relnamespace = n.oid and o.relname = {{ stowage_literal(local) }}
+        {% endif %}
+        left join pg_catalog.pg_attribute a on a.attrelid = o.oid and a.attnum > 0 and not a.attisdropped
+      where n.nspname = {{ stowage_literal(schema) }}
+      {{ 'order by 1, 3' if loop.last else 'union all' }}
+    {% endfor %}
+  {% endset %}
+  {% set versions %}
+    select name, layout_version from system.tables
+    where name in ({% for name in names %}{{ stowage_literal(name) }}{{ ', ' if not loop.last }}{% endfor %}) order by 1
+  {% endset %}
+  {{ return(run_query(objects).rows | map('list') | list + run_query(versions).rows | map('list') | list) }}
+{% endmacro %}
 
 {% macro stowage_kind_of(class) -%}
   case {{ class }}.relkind when 'v' then 'view' when 'm' then 'materialized_view' else 'table' end
@@ -48,7 +81,7 @@
   {% set query %}
     select current_database(), c.relname, n.nspname, {{ stowage_kind_of('c') }} as kind
     from pg_catalog.pg_class c join pg_catalog.pg_namespace n on n.oid = c.relnamespace
-    where c.relkind in ('r', 'v', 'm') and n.nspname = {{ stowage_literal(schema_relation.schema) }}
+    where c.relkind in ('r', 'v', 'm') and n.nspname = {{ stowage_literal(stowage_stored_name(schema_relation, 'schema')) }}
   {% endset %}
   {{ return(run_query(query)) }}
 {% endmacro %}
@@ -88,10 +121,4 @@
     {% set documented = columns.get(column.name) or {} %}
     comment on column {{ relation }}.{{ column.quoted }} is {{ stowage_literal(documented.get('description', '')) }};
   {% endfor %}
-{% endmacro %}
-
-{% macro stowage__get_show_grant_sql(relation) %}
-  select grantee, privilege_type from information_schema.role_table_grants
-  where grantor = current_user and grantee <> current_user
-    and table_schema = {{ stowage_literal(relation.schema) }} and table_name = {{ stowage_literal(relation.identifier) }}
 {% endmacro %}

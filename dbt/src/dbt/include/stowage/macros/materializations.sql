@@ -23,14 +23,15 @@
   {% set relation = this.incorporate(type='view') %}
   {% call(existing) stowage_building(relation) %}
     {% do get_assert_columns_equivalent(sql) if config.get('contract').enforced %}
-    {% set columns, whole, is_current = stowage_fingerprints(sql, relation, existing) %}
+    {% set columns, mark, is_current = stowage_probe(sql, relation, existing) %}
     {% if is_current and not should_full_refresh() %}
       {% do store_raw_result('main', message='UNCHANGED', code='UNCHANGED', rows_affected=-1) %}
     {% else %}
-      {% do adapter.drop_relation(relation) if existing and columns not in existing.definition %}
+      {# A replacement can only add columns. #}
+      {% set former = adapter.get_columns_in_relation(relation) if existing else [] %}
+      {% do adapter.drop_relation(relation) if former != columns[:former | length] %}
       {% call statement('main') %}
-        {{ config.get('sql_header') or '' }}
-        create or replace view {{ relation }} as ( /* {{ whole }} */
+        create or replace view {{ relation }} as ( /* {{ mark }} */
           {{ sql }}
         )
       {% endcall %}
@@ -42,14 +43,13 @@
 {% materialization materialized_view, adapter='stowage' %}
   {% set relation = this.incorporate(type='materialized_view') %}
   {% call(existing) stowage_building(relation) %}
-    {% set columns, whole, is_current = stowage_fingerprints(sql, relation, existing) %}
+    {% set columns, mark, is_current = stowage_probe(sql, relation, existing) %}
     {% do stowage_drop_undeclared(relation) if existing %}
     {% call statement('main') %}
-      {{ config.get('sql_header') or '' }}
       {% if is_current and not should_full_refresh() %}
         refresh materialized view {{ relation }}
       {% else %}
-        create or replace materialized view {{ relation }} {{ stowage_layout_clauses() }} as ( /* {{ whole }} */
+        create or replace materialized view {{ relation }} {{ stowage_layout_clauses() }} as ( /* {{ mark }} */
           {{ sql }}
         )
       {% endif %}
@@ -73,7 +73,12 @@
   {% set existing = found if found and found.kind == relation.type else none %}
   {% do adapter.drop_relation(relation.incorporate(type=found.kind)) if found and not existing %}
   {% do caller(existing) %}
-  {% do apply_grants(relation, config.get('grants'), should_revoke=true) %}
+  {# In PostgreSQL, each run makes a table or a view anew, but not a materialized view. #}
+  {% if existing and (not relation.is_materialized_view or should_full_refresh()) %}
+    {% do stowage_reset_grants(relation) %}
+  {% else %}
+    {% do apply_grants(relation, config.get('grants'), should_revoke=existing is not none) %}
+  {% endif %}
   {% do persist_docs(relation, model) %}
   {{ run_hooks(post_hooks, inside_transaction=True) }}
   {% do adapter.commit() %}
@@ -81,28 +86,18 @@
 {% endmacro %}
 
 {#
-  Marks for a view's text: of its columns, and of all that a view fixes when it is created. That is its query,
-  layout and time zone, and the columns of its inputs, which decide what a `*` stands for.
-  The third result says whether the existing view has that mark, and has not followed an input to another name.
+  Sends the model's header, and tries its query as a temporary view. Returns that one's columns, a mark for the view's
+  text, and whether the existing view has that mark. It covers all that a view fixes when it is created: its query,
+  columns, layout and time zone, and what each name in it stands for, since a view follows renames.
 #}
-{% macro stowage_fingerprints(query, relation, existing) %}
+{% macro stowage_probe(query, relation, existing) %}
   {% set probe = make_temp_relation(this, '__dbt_columns') %}
-  {% do run_query('create temporary view ' ~ probe ~ ' as (' ~ query ~ '\n)') %}
-  {% set found = adapter.get_columns_in_relation(probe) %}
-  {% set inputs = stowage_inputs_of(probe) %}
-  {% set meaning %}
-    select pg_get_viewdef({{ stowage_oid_of(probe) }}), current_setting('TimeZone')
-    {% for input in inputs %}
-      union all
-      select {{ stowage_literal(input) }} || ' ' || attnum, attname || ' ' || format_type(atttypid, atttypmod)
-      from pg_catalog.pg_attribute
-      where attrelid = {{ stowage_oid_of_input(input) }} and attnum > 0 and not attisdropped
-    {% endfor %}
-    order by 1
-  {% endset %}
-  {% set fixed = [query, config.get('sql_header'), stowage_layout_clauses(), run_query(meaning).rows | map('list') | list] %}
+  {% do run_query((config.get('sql_header') or '') ~ '\ncreate temporary view ' ~ probe ~ ' as (' ~ query ~ '\n)') %}
+  {% set columns = adapter.get_columns_in_relation(probe) %}
+  {% set meaning = run_query("select pg_get_viewdef(" ~ stowage_oid_of(probe) ~ "), current_setting('TimeZone'), current_setting('search_path')") %}
+  {% set fixed = [query, config.get('sql_header'), stowage_layout_clauses(), meaning.rows[0] | list, columns,
+                  stowage_identities_of(stowage_inputs_of(probe))] %}
   {% do run_query('drop view ' ~ probe) %}
-  {% set columns = 'dbt ' ~ local_md5(found | map(attribute='name') | list ~ found | map(attribute='dtype') | list) %}
-  {% set whole = columns ~ ' ' ~ local_md5(fixed | string) %}
-  {{ return((columns, whole, existing and whole in existing.definition and stowage_inputs_of(relation) == inputs)) }}
+  {% set mark = 'dbt ' ~ local_md5(fixed | string) %}
+  {{ return((columns, mark, existing and mark in existing.definition)) }}
 {% endmacro %}

@@ -68,7 +68,7 @@
   {% set declared = stowage_declared(relation) %}
   {% for name, is_constraint in stowage_present(relation).items() if name not in declared %}
     {% do run_query('alter table ' ~ relation ~ ' drop constraint ' ~ adapter.quote(name) if is_constraint
-                    else 'drop index ' ~ relation.incorporate(path={'identifier': name})) %}
+                    else 'drop index ' ~ relation.incorporate(path={'identifier': name}).quote(identifier=true)) %}
   {% endfor %}
 {% endmacro %}
 
@@ -84,23 +84,13 @@
   {{ return(base_relation.incorporate(path={'database': none, 'schema': 'pg_temp', 'identifier': base_relation.identifier ~ suffix})) }}
 {% endmacro %}
 
+{# A column's type cannot be altered under a view, but its table can be replaced there. A clone copies no rows. #}
 {% macro stowage__alter_column_type(relation, column_name, new_column_type) -%}
+  {% set clone = make_temp_relation(relation, '__dbt_altered') %}
   {% call statement('alter_column_type') %}
-    alter table {{ relation }} alter column {{ adapter.quote(column_name) }} type {{ new_column_type }}
+    create temporary table {{ clone }} clone {{ relation }};
+    alter table {{ clone }} alter column {{ adapter.quote(column_name) }} type {{ new_column_type }};
+    create or replace table {{ relation }} clone {{ clone }};
+    drop table {{ clone }}
   {% endcall %}
 {%- endmacro %}
-
-{% macro stowage__get_incremental_default_sql(arguments) %}
-  {{ return(get_incremental_delete_insert_sql(arguments) if arguments['unique_key'] else get_incremental_append_sql(arguments)) }}
-{% endmacro %}
-
-{#
-  A batch replaces the rows of its period. The bounds have no type, as in dbt's own filter on the batch's
-  inputs, so that a TIMESTAMP or a DATE ignores their offset in both, whatever the session's zone is.
-#}
-{% macro stowage__get_incremental_microbatch_sql(arguments) %}
-  delete from {{ arguments['target_relation'] }}
-  where {{ config.get('event_time') }} >= '{{ model.batch.event_time_start }}'
-    and {{ config.get('event_time') }} < '{{ model.batch.event_time_end }}';
-  {{ get_incremental_append_sql(arguments) }}
-{% endmacro %}

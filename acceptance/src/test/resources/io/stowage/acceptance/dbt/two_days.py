@@ -8,14 +8,10 @@ import os
 import shutil
 import sys
 from pathlib import Path
-from typing import Any
 from unittest import mock
-from urllib.parse import urlparse
 
-os.environ.update(DO_NOT_TRACK="1", DBT_SEND_ANONYMOUS_USAGE_STATS="false")
-
-import psycopg2
-from dbt.cli.main import dbtRunner
+from changes import check_changes
+from target import Target
 
 HERE = Path(__file__).parent
 DAYS = {
@@ -31,40 +27,6 @@ COMPARED = {
     ),
     "by_check": "depot, region, kg, dbt_valid_to IS NULL",
 }
-
-
-class Target:
-    """A database, and its copy of the project."""
-
-    def __init__(self, url: str, folder: Path, settings: dict[str, Any]) -> None:
-        self.folder, self.settings = folder, settings
-        self.connection = psycopg2.connect(url)
-        self.connection.autocommit = True
-        shutil.copytree(HERE / "project", folder)
-        at = urlparse(url)
-        output = {"type": "stowage", "host": at.hostname, "port": at.port, "dbname": at.path[1:], "threads": 4}
-        output |= {"user": at.username, "password": at.password, "schema": "mart"}
-        (folder / "profiles.yml").write_text(json.dumps({"freight": {"target": "it", "outputs": {"it": output}}}))
-        self.rows("DROP SCHEMA IF EXISTS mart CASCADE; DROP SCHEMA IF EXISTS raw CASCADE; CREATE SCHEMA raw")
-        layout = "PARTITIONED BY HASH (id) SORTED BY (id)" if settings else ""
-        self.rows(f"CREATE TABLE raw.scans (id bigint, depot int, at timestamp, kg numeric(8, 2), note text) {layout}")
-
-    def rows(self, sql: str) -> list[tuple[Any, ...]]:
-        with self.connection.cursor() as cursor:
-            cursor.execute(sql)
-            return sorted(cursor.fetchall(), key=repr) if cursor.description else []
-
-    def dbt(self, *words: str, **variables: Any) -> Any:
-        places = ["--project-dir", str(self.folder), "--profiles-dir", str(self.folder)]
-        return dbtRunner().invoke([*words, "--quiet", "--vars", json.dumps(self.settings | variables), *places])
-
-    def model(self, name: str, settings: str, query: str) -> None:
-        (self.folder / f"models/{name}.sql").write_text(f"{{{{ config({settings}) }}}} {query}")
-
-    def build(self, day: int, *words: str) -> None:
-        period = ["--event-time-start", "2024-01-01", "--event-time-end", f"2024-01-0{day + 1}"]
-        outcome = self.dbt("build", *period, *words, day=day)
-        assert outcome.success, outcome.exception
 
 
 def check_batches_in_other_zones(ours: Target) -> None:
@@ -105,6 +67,8 @@ def main() -> None:
     scratch = Path(sys.argv[3])
     ours = Target(sys.argv[1], scratch / "ours", {"by_id": "HASH (id)", "order": ["id"]})
     reference = Target(sys.argv[2], scratch / "reference", {})
+    for target in (ours, reference):
+        shutil.copytree(HERE / "project", target.folder, dirs_exist_ok=True)
     shutil.copytree(HERE / "reference_macros", reference.folder / "macros")
     for day, arrivals in DAYS.items():
         for target in (ours, reference):
@@ -133,6 +97,7 @@ def main() -> None:
 
     check_batches_in_other_zones(ours)
     check_views_follow_their_text(ours)
+    check_changes(sys.argv[1], scratch / "changes")
 
 
 main()

@@ -16,6 +16,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code stowage sql} makes of its options, its standard input and its standard output. */
 final class SqlCommandInputTest {
@@ -42,6 +44,32 @@ final class SqlCommandInputTest {
     cluster.stowage("sql", "-c", "BEGIN", "-f", file, "-c", "ROLLBACK").succeeded();
 
     assertThat(cluster.column("TABLE t")).containsExactly("200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET job_key = 'ann''s'; SELECT count(*) FROM system.tables",
+        "SET job_key = 'k'; SELECT count(*) FROM pg_class; SELECT current_setting('TimeZone')",
+        "SELECT set_config('job_key', 'k', false)",
+        "SET job_key_scope = 'BATCH'; SET job_key = 'k'; TRUNCATE t; INSERT INTO t VALUES (200); TABLE pg_am"
+      })
+  void aQueryOfTheCatalogsLeavesTheKeyToTheWrite(String start) throws SQLException {
+    for (int sending = 0; sending < 2; sending++) {
+      cluster.stowage("sql", "-c", start + "; INSERT INTO t VALUES (1)").succeeded();
+    }
+
+    assertThat(cluster.column("TABLE t")).containsExactlyInAnyOrder("200", "1");
+  }
+
+  @Test
+  void aQueryOfATableUsesTheKeyUp() throws SQLException {
+    String script = "SET job_key = 'k'; SELECT k FROM t; INSERT INTO t VALUES (1)";
+    for (int sending = 0; sending < 2; sending++) {
+      cluster.stowage("sql", "-c", script).succeeded();
+    }
+
+    assertThat(cluster.column("TABLE t")).containsExactlyInAnyOrder("200", "1", "1");
   }
 
   @Test

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
@@ -149,11 +150,16 @@ public final class SqlScriptRunner {
     }
   }
 
-  /** The driver fetches a result page by page only inside a transaction. */
+  /**
+   * The driver fetches a result page by page only inside a transaction. A job key that the query
+   * has left alone is set again, since the script has no COMMIT between that key and its work.
+   */
   private void stream(String query) throws SQLException, IOException {
+    Optional<String> unusedKey;
     connection.setAutoCommit(false);
     try {
       execute(query);
+      unusedKey = unusedKey();
       // A query may have called set_config.
       connection.commit();
     } finally {
@@ -161,6 +167,24 @@ public final class SqlScriptRunner {
         connection.rollback();
         connection.setAutoCommit(true);
       }
+    }
+    if (unusedKey.isPresent()) {
+      connection.execSQLUpdate("SET job_key = '" + connection.escapeString(unusedKey.get()) + "'");
+    }
+  }
+
+  /** That of a declared batch outlasts a COMMIT, and setting it again would restart the batch. */
+  private Optional<String> unusedKey() throws SQLException {
+    String key = setting("job_key");
+    return key.isEmpty() || setting("job_key_scope").equals("batch")
+        ? Optional.empty()
+        : Optional.of(key);
+  }
+
+  private String setting(String name) throws SQLException {
+    try (Statement statement = connection.createStatement();
+        ResultSet shown = statement.executeQuery("SHOW " + name)) {
+      return shown.next() ? shown.getString(1) : "";
     }
   }
 

@@ -54,6 +54,14 @@ public sealed interface NightCall {
    */
   record Carry(String name, List<Long> writes, boolean movesRows) implements BranchChange {}
 
+  /** Asks which tables of the branch lack a layout that somebody has given them since. */
+  record FindMisfits() implements BranchChange {}
+
+  /**
+   * Gives such a table that layout and no rows. The caller must have saved those, and inserts them.
+   */
+  record Refit(String name) implements BranchChange {}
+
   /** Lets the branch read a table in a state that is kept. COMMIT leaves the table alone. */
   record ShowVersion(String name, String state) implements BranchChange {}
 

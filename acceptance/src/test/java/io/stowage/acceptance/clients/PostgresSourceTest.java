@@ -231,6 +231,23 @@ final class PostgresSourceTest {
   }
 
   @Test
+  void aCallIsReadOnceHoweverOftenItsRowsAreUsed() throws SQLException {
+    there(
+        "CREATE VIEW readers AS SELECT i AS id, pg_backend_pid() AS pid FROM generate_series(1, 3) i");
+    assertThat(
+            CLUSTER.rows(
+                """
+                WITH s AS (SELECT * FROM read_postgres('ops', 'readers', connections => 1))
+                SELECT count(*), count(DISTINCT pid)
+                FROM (SELECT pid FROM s WHERE id = 1 UNION ALL SELECT pid FROM s WHERE id = 2 UNION ALL SELECT pid FROM s WHERE id = 3) u"""))
+        .containsExactly("3|1");
+    assertThat(
+            CLUSTER.rows(
+                "SELECT bool_and(pid = top) FROM (SELECT pid, max(pid) OVER () AS top FROM read_postgres('ops', 'readers')) w"))
+        .containsExactly("t");
+  }
+
+  @Test
   void thePasswordIsNotShownAndTheLocationNeedsAGrant() throws SQLException {
     assertThatThrownBy(
             () -> CLUSTER.execute("CREATE LOCATION bad 'postgresql://u:TOPSECRET@127.0.0.1/d'"))

@@ -35,7 +35,8 @@ final class WindowSummaries {
   /** Whether reading the rows twice is cheaper than keeping them, and gives the same rows. */
   static boolean canBeReadAgain(PhysicalPlan input) {
     return switch (input.operator()) {
-      case TableScan _, MaterializedScan _ -> true;
+      case TableScan scan -> scan.scan().isRepeatable();
+      case MaterializedScan _ -> true;
       case Filter _, Project _ -> canBeReadAgain(input.input());
       case PhysicalOperator _ -> false;
     };

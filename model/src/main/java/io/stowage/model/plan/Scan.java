@@ -2,6 +2,7 @@ package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.external.ExternalTableName;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
@@ -77,5 +78,13 @@ public record Scan(
   @Override
   public List<Column> columns(List<List<Column>> inputs) {
     return columns;
+  }
+
+  /**
+   * Whether a plan may run it twice in place of keeping its rows. A scan of PostgreSQL takes the
+   * source's connections each time, and a view there may give other rows.
+   */
+  public boolean isRepeatable() {
+    return !table.startsWith(ExternalTableName.READ_POSTGRES + "(");
   }
 }

@@ -187,7 +187,8 @@ public final class SharedSubplanRegistry {
    */
   static boolean isRereadable(LogicalPlan plan) {
     return switch (plan.operator()) {
-      case Scan _, MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> true;
+      case Scan scan -> scan.isRepeatable();
+      case MaterializedScan _, Values _, GenerateSeries _, RecursiveRows _ -> true;
       case Filter _, Project _ -> isRereadable(plan.input());
       case Expand _,
           Unnest _,

@@ -185,6 +185,16 @@ final class PostgresMomentTest {
   }
 
   @Test
+  void aTableThatTakesTheNameBeforeTheSnapshotIsRead() throws SQLException {
+    PostgresExternalTable table = plan("live.scans", Map.of());
+    there("ALTER SCHEMA live RENAME TO former; ALTER SCHEMA next RENAME TO live");
+    Load load = new Load(table);
+    assertThat(load.rows()).containsExactly("3");
+    there("ALTER SCHEMA live RENAME TO next");
+    load.failsFor("does not exist");
+  }
+
+  @Test
   void harmlessChangesFailNothing() throws SQLException {
     there("BEGIN; TRUNCATE live.scans; ROLLBACK");
     Load table = load("live.scans");

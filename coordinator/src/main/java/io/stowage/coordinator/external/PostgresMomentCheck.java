@@ -78,11 +78,14 @@ record PostgresMomentCheck(int pid, String transaction, String visibility) {
     return relation.isPlain() ? "(tableoid IN (%s)) IS TRUE".formatted(treeOf(relation)) : "true";
   }
 
+  /** The table that has the name in the snapshot, and its partitions there. */
   private static String treeOf(PostgresRelation relation) {
     return """
-        WITH RECURSIVE tree (id) AS (
-          SELECT %d::pg_catalog.oid UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = id)
-        SELECT id FROM tree"""
-        .formatted(relation.oid());
+    WITH RECURSIVE tree (id) AS (
+      SELECT c.oid FROM pg_catalog.pg_class c JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+      WHERE nspname = (pg_catalog.parse_ident(%1$s))[1]::name AND relname = (pg_catalog.parse_ident(%1$s))[2]::name
+      UNION SELECT inhrelid FROM pg_catalog.pg_inherits JOIN tree ON inhparent = id)
+    SELECT id FROM tree"""
+        .formatted(SqlIdentifiers.literal(relation.name()));
   }
 }

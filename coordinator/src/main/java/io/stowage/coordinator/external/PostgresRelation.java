@@ -136,7 +136,7 @@ record PostgresRelation(
 
   /** Whether the tasks that were planned for another can read this one. */
   boolean isReadLike(PostgresRelation planned) {
-    return oid == planned.oid && isPlain == planned.isPlain && fields.equals(planned.fields);
+    return name.equals(planned.name) && isPlain == planned.isPlain && fields.equals(planned.fields);
   }
 
   /** The names of the columns that hold a TIMESTAMPTZ, or an array of them. */

@@ -10,8 +10,10 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +53,10 @@ final class PostgresSnapshot {
       String name, PostgresMomentCheck check, String settings, boolean callsFunctions) {}
 
   private final Location database;
-  private final Set<PostgresRelation> relations = new LinkedHashSet<>();
+
+  /** Each as it was planned, and as the holder has found it. Another may have taken its name. */
+  private final Map<PostgresRelation, PostgresRelation> relations = new LinkedHashMap<>();
+
   private final ReentrantLock lock = new ReentrantLock();
   private @Nullable Connection holder;
   private @Nullable Exported exported;
@@ -68,7 +73,7 @@ final class PostgresSnapshot {
   PostgresRelation add(String table) {
     try (Connection connection = PostgresConnections.open(database)) {
       PostgresRelation relation = PostgresRelation.describe(connection, table);
-      relations.add(relation);
+      relations.put(relation, relation);
       return relation;
     } catch (SQLException e) {
       throw PostgresConnections.errorOf(database, e);
@@ -85,11 +90,11 @@ final class PostgresSnapshot {
       return new ExternalFileFormat.PostgresRows(
           exported.name(),
           exported.settings(),
-          exported.check().conditionFor(relation),
+          exported.check().conditionFor(Objects.requireNonNull(relations.get(relation))),
           exported.callsFunctions() && !relation.isPlain(),
           relation.instants());
     } catch (SQLException e) {
-      throw PostgresConnections.errorOf(database, e);
+      throw PostgresConnections.errorAfterPlanning(database, e);
     } finally {
       if (exported == null) {
         release();
@@ -102,12 +107,14 @@ final class PostgresSnapshot {
     Connection connection = PostgresConnections.open(database);
     holder = connection;
     try (Statement statement = connection.createStatement()) {
-      for (PostgresRelation relation : relations) {
+      for (PostgresRelation relation : List.copyOf(relations.keySet())) {
         statement.execute("SELECT FROM %s LIMIT 0".formatted(relation.name()));
-        if (!PostgresRelation.describe(connection, relation.name()).isReadLike(relation)) {
+        PostgresRelation found = PostgresRelation.describe(connection, relation.name());
+        relations.put(relation, found);
+        if (!found.isReadLike(relation)) {
           throw new StowageException(
               SqlState.SERIALIZATION_FAILURE,
-              "%s in %s has been replaced or altered since the job was planned; send it again"
+              "%s in %s has been altered since the job was planned; send it again"
                   .formatted(relation.name(), database));
         }
       }

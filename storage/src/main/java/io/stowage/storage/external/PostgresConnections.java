@@ -43,12 +43,13 @@ public final class PostgresConnections {
       SET LOCAL idle_in_transaction_session_timeout = 0; SET LOCAL lock_timeout = '30s'""";
 
   /**
-   * Ends the query of a node that has died. Servers before version 14, and some systems, cannot.
+   * Not every server has these. The first ends the query of a node that has died. Compiling a
+   * reader's check would take longer than running it.
    */
-  private static final String WATCH_CLIENT =
+  private static final String NEWER_SETTINGS =
       """
-      SELECT pg_catalog.set_config(name, '1s', true) FROM pg_catalog.pg_settings
-      WHERE name = 'client_connection_check_interval' AND pg_catalog.version() LIKE '%linux%'""";
+      SELECT pg_catalog.set_config(name, CASE name WHEN 'jit' THEN 'off' ELSE '1s' END, true) FROM pg_catalog.pg_settings
+      WHERE (name = 'client_connection_check_interval' AND pg_catalog.version() LIKE '%linux%') OR name = 'jit'""";
 
   private PostgresConnections() {}
 
@@ -90,7 +91,7 @@ public final class PostgresConnections {
     try (Statement statement = connection.createStatement()) {
       statement.execute(
           "BEGIN ISOLATION LEVEL %s READ ONLY; %s; %s %s"
-              .formatted(isolation, SETTINGS, start, WATCH_CLIENT));
+              .formatted(isolation, SETTINGS, start, NEWER_SETTINGS));
       return connection;
     } catch (SQLException e) {
       close(connection);
@@ -146,6 +147,15 @@ public final class PostgresConnections {
         state,
         "could not read from %s: %s"
             .formatted(database, own.find() ? own.group(1) : withoutOptions(database, message)));
+  }
+
+  /** As {@link #errorOf}, where a table that is missing was there when the job was planned. */
+  public static StowageException errorAfterPlanning(Location database, SQLException cause) {
+    StowageException error = errorOf(database, cause);
+    return error.state() == SqlState.UNDEFINED_TABLE
+        ? new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, String.valueOf(error.getMessage()))
+        : error;
   }
 
   private static String withoutOptions(Location database, String message) {

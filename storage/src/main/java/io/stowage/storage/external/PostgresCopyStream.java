@@ -35,7 +35,7 @@ final class PostgresCopyStream extends InputStream {
     try {
       connection = PostgresConnections.openAt(database, moment.snapshot(), moment.settings());
     } catch (SQLException e) {
-      throw PostgresConnections.errorOf(database, e);
+      throw PostgresConnections.errorAfterPlanning(database, e);
     }
   }
 
@@ -61,7 +61,7 @@ final class PostgresCopyStream extends InputStream {
         done += count;
       }
     } catch (SQLException e) {
-      throw PostgresConnections.errorOf(database, e);
+      throw PostgresConnections.errorAfterPlanning(database, e);
     }
     return done == 0 && length > 0 ? -1 : done;
   }

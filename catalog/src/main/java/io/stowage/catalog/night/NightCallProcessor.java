@@ -103,8 +103,13 @@ public record NightCallProcessor(
       case NightCall.ShowVersion show -> new BranchVersions(branch(show.name(), scope)).show(show);
       case NightCall.KeepVersion(String name) -> new BranchVersions(branch(name, scope)).keep(name);
       case NightCall.Carry carry -> {
-        return branch(carry.name(), scope).carry(carry);
+        return new WriteCarrier(branch(carry.name(), scope)).carry(carry);
       }
+      case NightCall.FindMisfits _ -> {
+        var branch = new NightBranch(timelines(), workspaces.namespaceOf(scope), user);
+        return new NightReply.Misfits(new DesignCarrier(branch).findMisfits());
+      }
+      case NightCall.Refit(String name) -> new DesignCarrier(branch(name, scope)).refit(name);
     }
     return NightReply.DONE;
   }
@@ -292,7 +297,8 @@ public record NightCallProcessor(
       case NightCall.CanCarry can ->
           Suppliers.ofInstance(
               new NightReply.Verdict(
-                  mayKnow(can.name()) && branch(can.name(), SessionScope.NONE).canCarry(can)));
+                  mayKnow(can.name())
+                      && new WriteCarrier(branch(can.name(), SessionScope.NONE)).canCarry(can)));
     };
   }
 

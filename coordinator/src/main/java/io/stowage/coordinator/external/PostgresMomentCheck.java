@@ -72,10 +72,20 @@ record PostgresMomentCheck(int pid, String transaction, String visibility) {
 
   /**
    * A condition that leaves out the partitions which have come since the snapshot, so that they
-   * need not fail the job. IS TRUE keeps it from becoming a join, which might reorder the rows.
+   * need not fail the job. Their array is computed once for all partitions, and is nearly always
+   * empty.
    */
   static String inSnapshotsPartitions(PostgresRelation relation) {
-    return relation.isPlain() ? "(tableoid IN (%s)) IS TRUE".formatted(treeOf(relation)) : "true";
+    if (!relation.isPlain()) {
+      return "true";
+    }
+    return """
+    tableoid <> ALL (ARRAY(
+      SELECT id FROM (
+        SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_catalog.pg_backend_pid() AND relation >= 16384
+        EXCEPT (%s)) AS others (id)
+      WHERE (pg_catalog.pg_identify_object('pg_catalog.pg_class'::pg_catalog.regclass, id, 0)).type <> 'index'))"""
+        .formatted(treeOf(relation));
   }
 
   /** The table that has the name in the snapshot, and its partitions there. */

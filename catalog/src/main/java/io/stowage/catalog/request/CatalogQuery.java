@@ -253,6 +253,9 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** The size of the live files that each worker holds. */
   record SumReplicaBytesByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
 
+  /** The part of those bytes that repair is about to give up. */
+  record SumSurplusBytesByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
+
   /**
    * Up to {@code limit} files to repair, of current tables and pinned snapshots alike.
    *

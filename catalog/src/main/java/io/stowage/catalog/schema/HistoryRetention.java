@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -117,24 +118,37 @@ public final class HistoryRetention {
         index.total(HistoryIndex.Total.GUARANTEED_RECORD_BYTES));
   }
 
-  public List<EvictableVersion> listEvictable(CatalogQuery.ListEvictableVersions query) {
+  /** {@code isCollected} says whether workers delete the dead files of an attempt. */
+  public List<EvictableVersion> listEvictable(
+      CatalogQuery.ListEvictableVersions query, LongPredicate isCollected) {
     Set<WorkerId> workers = Set.copyOf(query.workers());
     return MetadataSize.firstPage(
         index
             .evictableOf(query.owner(), query.after())
             .limit(HistoryCatalogCommand.MOST_VERSIONS)
-            .map(entry -> describe(entry, workers)),
+            .map(entry -> describe(entry, workers, isCollected)),
         EvictableVersion::recordBytes);
   }
 
-  private EvictableVersion describe(HistoryEntry entry, Set<WorkerId> workers) {
+  private EvictableVersion describe(
+      HistoryEntry entry, Set<WorkerId> workers, LongPredicate isCollected) {
     HistoryEntry.Ending ending = entry.ending().orElseThrow();
+    List<EvictableVersion.SharedFile> files =
+        workers.isEmpty()
+            ? List.of()
+            : tables.keptVersions().expendableFilesOf(entry.serial(), workers, isCollected);
+    Map<WorkerId, Long> freed = new TreeMap<>();
+    files.stream()
+        .filter(file -> file.versions() == 1)
+        .forEach(
+            file -> file.holders().forEach(holder -> freed.merge(holder, file.size(), Long::sum)));
     return new EvictableVersion(
         entry.serial(),
         ending.keptUntil(),
         ending.charge().orElseThrow().recordBytes(),
         ending.heldBytes(),
-        workers.isEmpty() ? Map.of() : tables.keptVersions().bytesFreedBy(entry.serial(), workers));
+        freed,
+        files.stream().filter(file -> file.versions() > 1).toList());
   }
 
   /** Returns how many versions it has ended. */

@@ -170,7 +170,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.ReadHistoryStatus() ->
           ready(names.objects().history().retention().status(workspaces.memory().capacity()));
       case CatalogQuery.ListEvictableVersions page ->
-          ready(names.objects().history().retention().listEvictable(page));
+          ready(
+              names.objects().history().retention().listEvictable(page, replicas::collectsFilesOf));
       case CatalogQuery.ReadVersionsAsOf asOf ->
           ready(new PastTableReader(names.objects(), UserIdentity.ADMIN).versionsAsOf(asOf));
       case CatalogQuery.CompareVersions compare ->
@@ -232,6 +233,8 @@ final class CatalogQueryProcessor {
       case CatalogQuery.FindGroupFamily find -> searches.groupFamily(find, attempts);
       case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
+      case CatalogQuery.SumSurplusBytesByWorker() ->
+          inTurn(repairSearch, left, searches::surplusBytes);
       case CatalogQuery.FindRepairs find ->
           inTurn(repairSearch, left, () -> searches.repairs(find));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files, _) ->

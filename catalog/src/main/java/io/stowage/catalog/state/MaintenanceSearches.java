@@ -25,6 +25,7 @@ import io.stowage.catalog.table.SurveyedFiles;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.table.UnmetGoalFinder;
+import io.stowage.model.table.WorkerId;
 import java.lang.ref.SoftReference;
 import java.util.HashMap;
 import java.util.List;
@@ -72,9 +73,7 @@ final class MaintenanceSearches {
     synchronized (stateLock) {
       int limit = Math.clamp(query.limit(), 0, MAX_REPAIRS);
       ClusterTopology topology = nodes.topology();
-      ReplicaSurvey survey =
-          Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
-      replicaSurvey = new SoftReference<>(survey);
+      ReplicaSurvey survey = survey(topology);
       var files = new SurveyedFiles(tables, topology, stateLock);
       var obstacles =
           new RepairObstacles(
@@ -87,6 +86,22 @@ final class MaintenanceSearches {
                   survey.find(topology, files, limit, obstacles).stream(),
                   repair -> MetadataSize.of(repair.table()) + MetadataSize.of(repair.file())));
     }
+  }
+
+  Supplier<Map<WorkerId, Long>> surplusBytes() {
+    synchronized (stateLock) {
+      ClusterTopology topology = nodes.topology();
+      ReplicaSurvey survey = survey(topology);
+      var files = new SurveyedFiles(tables, topology, stateLock);
+      return () -> survey.surplusBytes(topology, files);
+    }
+  }
+
+  private ReplicaSurvey survey(ClusterTopology topology) {
+    ReplicaSurvey survey =
+        Objects.requireNonNullElseGet(replicaSurvey.get(), () -> new ReplicaSurvey(topology));
+    replicaSurvey = new SoftReference<>(survey);
+    return survey;
   }
 
   Supplier<List<FragmentedTable>> fragmentedTables(int limit) {

@@ -265,6 +265,13 @@ final class ReplicaTracker {
     }
   }
 
+  /** False while a restore, an upgrade or a backup without pins keeps even its dead files. */
+  boolean collectsFilesOf(long attempt) {
+    return !suspended
+        && attempt > restoredUpTo
+        && attempt > Math.max(keptUpTo, upgrade.map(UpgradeBackup::keptUpTo).orElse(0L));
+  }
+
   Supplier<GarbageFileList> garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
     Map<FileId, RevokedReplica> barred = revokedOn(worker);
     Function<FileId, Optional<List<WorkerId>>> holdersOf = tables.replicas().holdersOf(files);
@@ -272,10 +279,7 @@ final class ReplicaTracker {
         files.stream()
             .filter(
                 file ->
-                    !suspended
-                        && file.attempt() > restoredUpTo
-                        && file.attempt()
-                            > Math.max(keptUpTo, upgrade.map(UpgradeBackup::keptUpTo).orElse(0L))
+                    collectsFilesOf(file.attempt())
                         && sequence.hasIssued(file.attempt())
                         && !liveAttempts.containsKey(file.attempt()))
             .toList();

@@ -42,6 +42,15 @@ public record KeptFileGroup(
     return index >= 0 && references.stream().anyMatch(digit -> digit.get(index));
   }
 
+  /** How many versions hold a file. */
+  int versionsOf(int index) {
+    int count = 0;
+    for (int n = 0; n < references.size(); n++) {
+      count |= references.get(n).get(index) ? 1 << n : 0;
+    }
+    return count;
+  }
+
   Optional<List<WorkerId>> holders(FileId file) {
     int index = files.indexOf(file);
     return keeps(index) ? Optional.of(files.holders(index)) : Optional.empty();

@@ -3,10 +3,13 @@ package io.stowage.catalog.table;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.paging.PageKey;
 import io.stowage.catalog.paging.PagedSortedMap;
+import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.VersionDifference;
+import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,8 +17,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -102,21 +105,30 @@ public final class KeptVersionStore {
     return bytes;
   }
 
-  /** For each of some workers, the size of the files that a version holds and no table needs. */
-  public Map<WorkerId, Long> bytesFreedBy(long serial, Set<WorkerId> workers) {
-    Map<WorkerId, Long> freed = new TreeMap<>();
+  /**
+   * The files that a version holds on some workers, and that nothing but the history keeps.
+   *
+   * @param isCollected whether workers delete the files of an attempt once those are dead
+   */
+  public List<EvictableVersion.SharedFile> expendableFilesOf(
+      long serial, Set<WorkerId> workers, LongPredicate isCollected) {
+    List<EvictableVersion.SharedFile> found = new ArrayList<>();
     for (var held : heldBy(serial).positions().entrySet()) {
-      AttemptFileGroup files = liveFiles.kept().get(held.getKey()).orElseThrow().files();
-      held.getValue().stream()
-          .mapToObj(files::file)
-          .filter(file -> liveFiles.holdersInTables(file.id()).isEmpty())
-          .forEach(
-              file ->
-                  file.holders().stream()
-                      .filter(workers::contains)
-                      .forEach(holder -> freed.merge(holder, file.size(), Long::sum)));
+      if (!isCollected.test(held.getKey())) {
+        continue;
+      }
+      KeptFileGroup group = liveFiles.kept().get(held.getKey()).orElseThrow();
+      for (int index : held.getValue().stream().toArray()) {
+        DataFile file = group.files().file(index);
+        List<WorkerId> holders = file.holders().stream().filter(workers::contains).toList();
+        if (!holders.isEmpty() && liveFiles.holdersInTables(file.id()).isEmpty()) {
+          found.add(
+              new EvictableVersion.SharedFile(
+                  file.id(), group.versionsOf(index), file.size(), holders));
+        }
+      }
     }
-    return freed;
+    return found;
   }
 
   /** Whether ending kept versions could free a file on one of these workers. */

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -63,6 +64,7 @@ public final class ReplicaSurvey {
     Map<Long, BitSet> unsettled = Map.of();
     Urgency urgency = HEALTHY;
     Set<WorkerId> queues = Set.of();
+    Map<WorkerId, Long> surplusBytes = Map.of();
     int repairs;
 
     SurveyedTable(String key, TableVersionSet files, long turn) {
@@ -101,6 +103,21 @@ public final class ReplicaSurvey {
    */
   public List<ReplicaRepairList.FileRepair> find(
       ClusterTopology topology, SurveyedFiles surveyed, int limit, RepairObstacles obstacles) {
+    catchUp(topology, surveyed);
+    return limit == 0 ? List.of() : mostUrgent(limit, obstacles);
+  }
+
+  /** By worker, the size of the replicas that are due to be given up. */
+  public Map<WorkerId, Long> surplusBytes(ClusterTopology topology, SurveyedFiles surveyed) {
+    catchUp(topology, surveyed);
+    Map<WorkerId, Long> sums = new TreeMap<>();
+    for (SurveyedTable table : tables.values()) {
+      table.surplusBytes.forEach((worker, bytes) -> sums.merge(worker, bytes, Long::sum));
+    }
+    return sums;
+  }
+
+  private void catchUp(ClusterTopology topology, SurveyedFiles surveyed) {
     if (topology.version() != finder.topology().version()) {
       var next = new ReplicaRepairFinder(topology);
       changes.advance(finder, next);
@@ -117,7 +134,6 @@ public final class ReplicaSurvey {
       tables.keySet().retainAll(versionSets.keySet());
     }
     completeSome();
-    return limit == 0 ? List.of() : mostUrgent(limit, obstacles);
   }
 
   private void noteContested(Set<Long> attempts) {
@@ -237,6 +253,12 @@ public final class ReplicaSurvey {
     var findings = finder.examine(table.key, table.files, chosen, RepairObstacles.NONE);
     table.unsettled = Map.copyOf(findings.unsettled());
     table.repairs = findings.repairs().size();
+    Map<WorkerId, Long> surplus = new HashMap<>();
+    for (RankedRepair ranked : findings.repairs()) {
+      long size = ranked.repair().file().size();
+      ranked.repair().surplus().forEach(worker -> surplus.merge(worker, size, Long::sum));
+    }
+    table.surplusBytes = Map.copyOf(surplus);
     table.urgency =
         findings.repairs().stream()
             .map(RankedRepair::urgency)

@@ -7,6 +7,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.placement.GroupMirrors;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.repair.DiskUse;
 import io.stowage.coordinator.workload.GroupLoadTracker.Load;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.layout.ColocationGroup;
@@ -15,10 +16,12 @@ import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.PastTableName;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,13 +30,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
  * Gives busy co-location groups the {@link GroupMirrors} that their load needs, and says which
  * tables are copied to them. A mirror is added within half a minute of the load, and stays until it
  * has not been needed for longer than a day. So a load that comes each night copies nothing after
- * the first. For one thread.
+ * the first. A mirror goes at once if one of its workers runs short of room. For one thread.
  */
 public final class MirrorKeeper {
   private static final System.Logger LOGGER = System.getLogger(MirrorKeeper.class.getName());
@@ -71,19 +75,35 @@ public final class MirrorKeeper {
   /** The most mirrors that a group has needed since some time. */
   private record Peak(int mirrors, Duration since) {}
 
+  /** The workers of some mirrors. */
+  private record Membership(List<GroupMirrors> mirrors, Set<WorkerId> workers) {}
+
   private final Catalog catalog;
   private final ClusterView view;
   private final WorkloadProfileUpdater history;
+  private final ToLongFunction<WorkerId> spareBytes;
   private final Supplier<Duration> clock;
   private final Map<Long, Peak> peaks = new HashMap<>();
+  private volatile Membership membership = new Membership(List.of(), Set.of());
 
   /** The clock must be monotonic, and may have any origin. */
   public MirrorKeeper(
-      Catalog catalog, ClusterView view, WorkloadProfileUpdater history, Supplier<Duration> clock) {
+      Catalog catalog,
+      ClusterView view,
+      WorkloadProfileUpdater history,
+      ToLongFunction<WorkerId> spareBytes,
+      Supplier<Duration> clock) {
     this.catalog = catalog;
     this.view = view;
     this.history = history;
+    this.spareBytes = spareBytes;
     this.clock = clock;
+  }
+
+  /** True also if it has yet to look at the present mirrors. Any thread may ask. */
+  public boolean isInMirror(WorkerId worker) {
+    Membership known = membership;
+    return known.workers().contains(worker) || !known.mirrors().equals(view.topology().mirrors());
   }
 
   /** Returns how long to pause before the next step. */
@@ -116,7 +136,13 @@ public final class MirrorKeeper {
     peaks.keySet().retainAll(mirrors.keySet());
 
     Map<Long, List<Table>> tables = oftenReadTables(candidates(topology, loads, share));
-    var sites = new MirrorSiteChooser(topology);
+    var sites =
+        new MirrorSiteChooser(
+            topology,
+            tables.isEmpty()
+                ? Map.of()
+                : DiskUse.measure(catalog, topology.workers().keySet(), spareBytes));
+    Set<WorkerId> members = new HashSet<>();
     tables.forEach(
         (id, own) ->
             groupOfLargest(own)
@@ -134,17 +160,29 @@ public final class MirrorKeeper {
                   : needed(loads.getOrDefault(id, Load.NONE), share * home, cores / home, present);
           int count = Integer.getInteger(FIXED_MIRRORS, kept(id, needed, present.shifts().size()));
           List<Integer> shifts = new ArrayList<>(present.shifts().stream().limit(count).toList());
-          while (shifts.size() < count && group.isPresent()) {
-            shifts.add(sites.next(group.get(), shifts));
+          List<Long> layouts = layoutsToCopy(own, present);
+          if (group.isPresent()) {
+            shifts.removeIf(shift -> sites.lacksRoom(group.get(), shift));
+            long bytesPerSlice =
+                own.stream()
+                    .filter(table -> layouts.contains(table.layoutVersion()))
+                    .mapToLong(MirrorKeeper::bytesPerSlice)
+                    .sum();
+            for (int missing = count - shifts.size(); missing > 0; missing--) {
+              sites.next(group.get(), shifts, bytesPerSlice).ifPresent(shifts::add);
+            }
+            shifts.forEach(shift -> members.addAll(sites.workersOnlyIn(group.get(), shift)));
           }
           if (shifts.size() != present.shifts().size()) {
             LOGGER.log(
                 System.Logger.Level.INFO,
                 "group %08x now has %d mirrors".formatted(id >>> Integer.SIZE, shifts.size()));
           }
-          mirrors.put(id, new GroupMirrors(id, shifts, layoutsToCopy(own, present)));
+          mirrors.put(id, new GroupMirrors(id, shifts, layouts));
         });
-    return mirrors.values().stream().filter(each -> !each.isEmpty()).toList();
+    List<GroupMirrors> chosen = mirrors.values().stream().filter(each -> !each.isEmpty()).toList();
+    membership = new Membership(chosen, members);
+    return chosen;
   }
 
   /**
@@ -237,13 +275,17 @@ public final class MirrorKeeper {
     long room = MOST_BYTES_PER_SLICE;
     for (Table table :
         tables.stream().sorted(Comparator.comparing(it -> !present.copies(it))).toList()) {
-      long bytes = table.statistics().bytes() / groupOf(table).points().size();
+      long bytes = bytesPerSlice(table);
       if (bytes <= room && layouts.size() < MOST_TABLES) {
         layouts.add(table.layoutVersion());
         room -= bytes;
       }
     }
     return List.copyOf(layouts);
+  }
+
+  private static long bytesPerSlice(Table table) {
+    return table.statistics().bytes() / groupOf(table).points().size();
   }
 
   private static Optional<ColocationGroup> groupOfLargest(List<Table> tables) {

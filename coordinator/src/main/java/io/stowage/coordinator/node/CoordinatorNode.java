@@ -262,13 +262,21 @@ public final class CoordinatorNode implements AutoCloseable {
             (name, planner) -> tasks.add(new PeriodicTask(name, () -> maintenance.step(planner))));
     var mirrors =
         new MirrorKeeper(
-            catalog, membership.view(), jobs.workload(), () -> Duration.ofNanos(System.nanoTime()));
+            catalog,
+            membership.view(),
+            jobs.workload(),
+            worker -> membership.loadMonitor().activity(worker).spareDiskBytes(),
+            () -> Duration.ofNanos(System.nanoTime()));
     tasks.add(new PeriodicTask("mirroring busy groups", mirrors::step));
     RunningServices started =
         new RunningServices(
             jobs,
             tasks,
-            new ReplicaMaintenance(catalog, membership, RepairSettings.of(config.copyDeadline())));
+            new ReplicaMaintenance(
+                catalog,
+                membership,
+                RepairSettings.of(config.copyDeadline()),
+                mirrors::isInMirror));
     localActivity.watchRepairs(started.replicaMaintenance()::repairsUnderWay);
     tasks.forEach(PeriodicTask::start);
     warm.join();

@@ -7,6 +7,7 @@ import io.stowage.catalog.reply.EvictableVersion;
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.HistoryCatalogCommand;
+import io.stowage.coordinator.repair.EvictionGains.Gain;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 
 /**
  * Ends kept versions for lack of room, but only those that free some of the room that is lacking.
@@ -37,77 +37,57 @@ record HistoryEvictor(Catalog catalog) {
    */
   private static final int MOST_PARTS = 100;
 
-  /** A worker that has not measured its disks reports more than this. */
-  private static final long MOST_SPARE_BYTES = 1L << 51;
-
-  /** The size of a worker's live files, and the space that they could take. */
-  record DiskUse(long bytes, long space) {}
-
-  /** As it is now, for the workers that have reported their spare bytes. */
-  Map<WorkerId, DiskUse> measure(ToLongFunction<WorkerId> spareBytes) {
-    Map<WorkerId, DiskUse> disks = new TreeMap<>();
-    catalog
-        .call(new CatalogQuery.SumReplicaBytesByWorker())
-        .forEach(
-            (worker, bytes) -> {
-              long spare = spareBytes.applyAsLong(worker);
-              if (spare <= MOST_SPARE_BYTES) {
-                disks.put(worker, new DiskUse(bytes, bytes + spare));
-              }
-            });
-    return disks;
-  }
-
   static boolean isTooFull(DiskUse disk) {
-    return disk.bytes > FULLEST * disk.space;
+    return disk.exceeds(FULLEST);
   }
 
   /** Returns how many versions it has ended. */
   int freeDisks(HistoryStatus status, Map<WorkerId, DiskUse> disks) {
-    Map<WorkerId, DiskUse> full =
-        new TreeMap<>(Maps.filterValues(disks, HistoryEvictor::isTooFull));
-    Map<WorkerId, Long> gains = new TreeMap<>();
-    List<EvictableVersion> candidates =
+    Map<WorkerId, Long> surplus = catalog.call(new CatalogQuery.SumSurplusBytesByWorker());
+    Map<WorkerId, DiskUse> full = new TreeMap<>(disks);
+    full.replaceAll((worker, disk) -> disk.plus(-surplus.getOrDefault(worker, 0L)));
+    full.values().removeIf(disk -> !isTooFull(disk));
+    List<Gain> gains =
         choose(
             status,
             Maps.transformValues(
                 full,
-                disk -> Math.max(disk.bytes - (long) (FULLEST * disk.space), leastGain(disk))),
-            gains);
+                disk -> Math.max(disk.bytes() - (long) (FULLEST * disk.space()), leastGain(disk))));
+    Map<WorkerId, Long> freed = new TreeMap<>();
+    gains.forEach(
+        gain -> gain.bytes().forEach((worker, bytes) -> freed.merge(worker, bytes, Long::sum)));
     full.entrySet()
-        .removeIf(disk -> gains.getOrDefault(disk.getKey(), 0L) < leastGain(disk.getValue()));
-    candidates.removeIf(
-        version -> Collections.disjoint(version.freedBytes().keySet(), full.keySet()));
+        .removeIf(disk -> freed.getOrDefault(disk.getKey(), 0L) < leastGain(disk.getValue()));
     return evict(
-        candidates,
+        gains.stream()
+            .filter(gain -> !Collections.disjoint(gain.bytes().keySet(), full.keySet()))
+            .flatMap(gain -> gain.serials().stream())
+            .distinct()
+            .toList(),
         () ->
             "on the disks of %d workers, such as %s; add workers or disks"
                 .formatted(full.size(), full.keySet().iterator().next()));
   }
 
-  /**
-   * The first versions that free what is lacking, or else all that help. It adds up their gains.
-   */
-  private List<EvictableVersion> choose(
-      HistoryStatus status, Map<WorkerId, Long> wanted, Map<WorkerId, Long> gains) {
+  /** The first gains that free what is lacking, or else all that help. */
+  private List<Gain> choose(HistoryStatus status, Map<WorkerId, Long> wanted) {
     Map<WorkerId, Long> lacking = new TreeMap<>(wanted);
-    List<EvictableVersion> candidates = new ArrayList<>();
+    List<Gain> chosen = new ArrayList<>();
     var order = new EvictionOrder(catalog, status, wanted.keySet());
+    var gains = new EvictionGains();
     while (!lacking.isEmpty() && order.hasNext()) {
-      EvictableVersion version = order.next();
-      if (!Collections.disjoint(version.freedBytes().keySet(), lacking.keySet())) {
-        candidates.add(version);
-        version
-            .freedBytes()
-            .forEach(
-                (worker, freed) -> {
-                  gains.merge(worker, freed, Long::sum);
-                  lacking.computeIfPresent(
-                      worker, (_, bytes) -> bytes > freed ? bytes - freed : null);
-                });
+      for (Gain gain : gains.add(order.next())) {
+        if (!Collections.disjoint(gain.bytes().keySet(), lacking.keySet())) {
+          chosen.add(gain);
+          gain.bytes()
+              .forEach(
+                  (worker, freed) ->
+                      lacking.computeIfPresent(
+                          worker, (_, bytes) -> bytes > freed ? bytes - freed : null));
+        }
       }
     }
-    return candidates;
+    return chosen;
   }
 
   /** Likewise. The records of versions that are not evictable have a room of their own. */
@@ -126,21 +106,19 @@ record HistoryEvictor(Catalog catalog) {
       victims.add(order.next());
       lacking -= victims.getLast().recordBytes();
     }
-    return evict(victims, () -> "in the catalog; give its members more memory");
+    return evict(
+        victims.stream().map(EvictableVersion::serial).toList(),
+        () -> "in the catalog; give its members more memory");
   }
 
   private static long leastGain(DiskUse disk) {
-    return Math.max(LEAST_BYTES, (long) (LEAST_SHARE * disk.space));
+    return Math.max(LEAST_BYTES, (long) (LEAST_SHARE * disk.space()));
   }
 
-  private int evict(List<EvictableVersion> victims, Supplier<String> where) {
+  private int evict(List<Long> serials, Supplier<String> where) {
     int evicted = 0;
-    for (List<EvictableVersion> some :
-        Lists.partition(victims, HistoryCatalogCommand.MOST_VERSIONS)) {
-      evicted +=
-          catalog.call(
-              new HistoryCatalogCommand.EvictVersions(
-                  some.stream().map(EvictableVersion::serial).toList()));
+    for (List<Long> some : Lists.partition(serials, HistoryCatalogCommand.MOST_VERSIONS)) {
+      evicted += catalog.call(new HistoryCatalogCommand.EvictVersions(some));
     }
     if (evicted > 0) {
       LOGGER.log(

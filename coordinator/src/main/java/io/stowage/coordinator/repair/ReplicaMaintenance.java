@@ -3,12 +3,14 @@ package io.stowage.coordinator.repair;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.membership.ClusterMembership;
+import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorActivityApi;
 import io.stowage.protocol.link.PeriodicTask;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /**
  * Runs repair, scrubbing and the trimming of history in the background. Every coordinator has one
@@ -26,7 +28,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
 
   /** Starts at once, so the membership must have started. */
   public ReplicaMaintenance(
-      Catalog catalog, ClusterMembership membership, RepairSettings settings) {
+      Catalog catalog,
+      ClusterMembership membership,
+      RepairSettings settings,
+      Predicate<WorkerId> isInMirror) {
     this.membership = membership;
     repairer =
         new ReplicaRepairer(
@@ -41,7 +46,10 @@ public final class ReplicaMaintenance implements AutoCloseable {
     scrubbing = onDuty("the scrub", scrubber::step, () -> {});
     var trimmer =
         new HistoryTrimmer(
-            catalog, worker -> membership.loadMonitor().activity(worker).spareDiskBytes());
+            catalog,
+            worker -> membership.loadMonitor().activity(worker).spareDiskBytes(),
+            worker -> membership.loadMonitor().activity(worker).diskCapacity(),
+            isInMirror);
     trimming = onDuty("the trimming of history", _ -> trimmer.step(Instant.now()), () -> {});
     trimming.start();
     repairing.start();

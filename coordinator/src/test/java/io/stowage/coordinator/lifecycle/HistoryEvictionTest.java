@@ -4,13 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.reply.HistoryStatus;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.coordinator.repair.HistoryTrimmer;
+import io.stowage.model.table.WorkerId;
 import java.time.Instant;
+import java.util.Collections;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** History is given up only where that frees the room that is lacking, and the largest first. */
@@ -24,7 +30,7 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     client.run("CREATE TABLE a AS TABLE t");
     client.run("DROP TABLE a");
     long[] spareBytes = {0};
-    HistoryTrimmer trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    HistoryTrimmer trimmer = trimmer(_ -> spareBytes[0]);
     trimmer.step(Instant.now());
     assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("1");
 
@@ -44,10 +50,10 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     String evictable = "a FOR VERSION AS OF " + version("a");
     client.run("DROP TABLE a");
 
-    new HistoryTrimmer(cluster.first(), _ -> 1L << 30).step(Instant.now());
+    trimmer(_ -> 1L << 30).step(Instant.now());
     assertThat(totals(evictable)).isEqualTo(ALL);
-    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
-    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+    trimmer(_ -> 0).step(Instant.now());
+    trimmer(_ -> 0).step(Instant.now());
 
     assertThat(client.error("SELECT * FROM " + evictable)).contains("evicted");
     assertThat(totals(promised)).isEqualTo(ALL);
@@ -64,9 +70,79 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     client.run("CREATE TABLE c CLONE t");
     client.run("DROP TABLE c");
 
-    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+    trimmer(_ -> 0).step(Instant.now());
 
     assertThat(evicted()).isZero();
+  }
+
+  @Test
+  void nothingIsEvictedWhileWorkersMayDeleteNoFile() {
+    makeLarge("t");
+    client.run("DROP TABLE t");
+    cluster.first().call(new ReplicaCatalogCommand.SuspendGarbageCollection(true));
+    trimmer(_ -> 0).step(Instant.now());
+    assertThat(evicted()).isZero();
+
+    cluster.first().call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
+    trimmer(_ -> 0).step(Instant.now());
+    assertThat(evicted()).isOne();
+  }
+
+  @Test
+  void aTableWhoseFilesABackupKeepsIsNotEvicted() {
+    makeLarge("t");
+    cluster.first().call(new ReplicaCatalogCommand.PinBackup(1));
+    client.run("DROP TABLE t");
+    trimmer(_ -> 0).step(Instant.now());
+    assertThat(evicted()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"DEFAULT, 2", "'''7 days''', 0"})
+  void versionsThatShareTheirFilesAreEvictedTogetherOrNotAtAll(String retention, int evictions) {
+    makeLarge("t");
+    client.run("CREATE TABLE c CLONE t; ALTER TABLE c SET RETENTION " + retention);
+    client.run("DROP TABLE t");
+    client.run("DROP TABLE c");
+    long spare =
+        Collections.max(cluster.first().call(new CatalogQuery.SumReplicaBytesByWorker()).values())
+            / 5;
+
+    trimmer(_ -> spare).step(Instant.now());
+
+    assertThat(evicted()).isEqualTo(evictions);
+  }
+
+  @Test
+  void aTrimmerThatStartsBesideACursorEvicts() {
+    makeLarge("t");
+    client.run("CREATE TABLE small AS SELECT 1 AS k; DROP TABLE t");
+    CompletableFuture<String> query;
+    try (InMemoryTestCluster.PausePoint hold = cluster.holdTasks()) {
+      query = client.start("SELECT count(*) FROM small WHERE k > random()");
+      hold.awaitArrival();
+      trimmer(_ -> 0).step(Instant.now());
+      assertThat(cluster.first().call(new CatalogQuery.ReadHistoryStatus()).evictedVersions())
+          .isOne();
+    }
+    query.join();
+  }
+
+  @Test
+  void andSoDoesOneBesideAWriteIfStoredFilesFillTheWholeDisk() {
+    makeLarge("t");
+    client.run("DROP TABLE t");
+    Map<WorkerId, Long> stored = cluster.first().call(new CatalogQuery.SumReplicaBytesByWorker());
+    CompletableFuture<String> job;
+    try (InMemoryTestCluster.PausePoint hold = cluster.holdTasks()) {
+      job = client.start("CREATE TABLE u AS SELECT g FROM generate_series(1, 9) g");
+      hold.awaitArrival();
+      new HistoryTrimmer(cluster.first(), _ -> 0, it -> stored.getOrDefault(it, 0L), _ -> false)
+          .step(Instant.now());
+      assertThat(cluster.first().call(new CatalogQuery.ReadHistoryStatus()).evictedVersions())
+          .isOne();
+    }
+    job.join();
   }
 
   @Test
@@ -74,7 +150,7 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     makeLarge("t");
     client.run("DROP TABLE t");
     long[] spareBytes = {AMPLE};
-    var trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    var trimmer = trimmer(_ -> spareBytes[0]);
     for (int step = 0; step < 100; step++) {
       trimmer.step(Instant.now());
       spareBytes[0] = 0;
@@ -88,7 +164,7 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     makeLarge("t");
     client.run("DROP TABLE t");
     long[] spareBytes = {AMPLE};
-    var trimmer = new HistoryTrimmer(cluster.first(), _ -> spareBytes[0]);
+    var trimmer = trimmer(_ -> spareBytes[0]);
     if (hasEarlierReading) {
       trimmer.step(Instant.now());
     }
@@ -121,7 +197,7 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
       admin.run("CREATE OR REPLACE TABLE churn REPLICATED AS SELECT k + 1 AS k, v FROM churn");
     }
 
-    new HistoryTrimmer(cluster.first(), _ -> 0).step(Instant.now());
+    trimmer(_ -> 0).step(Instant.now());
 
     assertThat(evicted()).isPositive();
     client.run("UNDROP TABLE t");
@@ -156,7 +232,7 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
               : reply;
         };
 
-    var trimmer = new HistoryTrimmer(cluster.first(), _ -> AMPLE);
+    var trimmer = trimmer(_ -> AMPLE);
     for (int step = 0; step < 200; step++) {
       trimmer.step(Instant.now());
     }
@@ -164,6 +240,10 @@ class HistoryEvictionTest extends InMemoryClusterTestBase {
     assertThat(evicted())
         .isBetween(retention.equals("DEFAULT") ? 45 : 0, retention.equals("DEFAULT") ? 60 : 0);
     assertThat(client.run("UNDROP TABLE t; TABLE t")).isEqualTo("1");
+  }
+
+  private HistoryTrimmer trimmer(ToLongFunction<WorkerId> spareBytes) {
+    return new HistoryTrimmer(cluster.first(), spareBytes, _ -> 2 * AMPLE, _ -> false);
   }
 
   private void makeLarge(String table) {

@@ -10,16 +10,19 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.maintenance.MirrorKeeper;
+import io.stowage.coordinator.repair.HistoryTrimmer;
 import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.layout.ColocationGroup;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +42,7 @@ class MirrorsTest extends InMemoryClusterTestBase {
   private Duration now = Duration.ZERO;
   private WorkloadProfileUpdater history;
   private MirrorKeeper keeper;
+  private ToLongFunction<WorkerId> spareBytes = _ -> 1L << 30;
 
   @Override
   int workers() {
@@ -48,7 +52,13 @@ class MirrorsTest extends InMemoryClusterTestBase {
   @BeforeEach
   void loadAndRead() {
     history = new WorkloadProfileUpdater(cluster.first());
-    keeper = new MirrorKeeper(cluster.first(), cluster.first().view, history, () -> now);
+    keeper =
+        new MirrorKeeper(
+            cluster.first(),
+            cluster.first().view,
+            history,
+            it -> spareBytes.applyAsLong(it),
+            () -> now);
     loadAndRead(client, "a", "b");
     runFor(TICK, 0, 0);
   }
@@ -202,6 +212,47 @@ class MirrorsTest extends InMemoryClusterTestBase {
     assertThat(cluster.manifest("a").files()).allMatch(file -> file.holders().size() >= 8);
     assertThat(cluster.manifest("b").files()).allMatch(file -> file.readers().size() >= 8);
     assertThat(client.run(JOIN.formatted("a", "b"))).isEqualTo("1999|17986");
+  }
+
+  @Test
+  void noMirrorIsMadeOnWorkersThatLackRoomForIt() {
+    spareBytes = _ -> 10_000;
+    runFor(Duration.ofMinutes(1), 3, 6);
+    assertThat(mirrors()).isEmpty();
+  }
+
+  @Test
+  void aMirrorGivesWayOnAFullDiskAndNoHistoryIsEvictedForItsCopies() {
+    client.run(
+        "ALTER TABLE a ADD COLUMN filler text;"
+            + " INSERT INTO a SELECT k, 0, md5(k::text) FROM generate_series(3001, 300000) g(k)");
+    client.run(
+        "CREATE TABLE dropped REPLICATED AS SELECT md5(g::text) FROM generate_series(1, 80000) g");
+    client.run("DROP TABLE dropped");
+    for (int read = 0; read < TableUse.OFTEN; read++) {
+      client.run(JOIN.formatted("a", "b"));
+    }
+    cluster.repair();
+    Map<WorkerId, Long> own = cluster.catalog().call(new CatalogQuery.SumReplicaBytesByWorker());
+    runFor(Duration.ofSeconds(40), 0.9, 6);
+    WorkerId full = Sets.difference(holdersOf("a"), homeOf("a")).iterator().next();
+    long stored =
+        cluster.catalog().call(new CatalogQuery.SumReplicaBytesByWorker()).getOrDefault(full, 0L);
+    long spare = stored / 5;
+    assertThat(own.get(full)).isLessThan((long) (0.8 * (stored + spare)));
+    spareBytes = worker -> worker.equals(full) ? spare : 1L << 30;
+    Runnable trim =
+        () ->
+            new HistoryTrimmer(cluster.first(), spareBytes, _ -> 1L << 31, keeper::isInMirror)
+                .step(Instant.now());
+
+    trim.run();
+    runFor(TICK, 0, 0);
+    trim.run();
+
+    assertThat(keeper.isInMirror(full)).isFalse();
+    assertThat(repairs()).anyMatch(repair -> repair.surplus().contains(full));
+    assertThat(client.run("SELECT evicted_versions FROM system.history_totals")).isEqualTo("0");
   }
 
   @Test

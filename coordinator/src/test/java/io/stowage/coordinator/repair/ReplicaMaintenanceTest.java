@@ -90,7 +90,7 @@ class ReplicaMaintenanceTest {
   @BeforeEach
   void startFourWorkers() {
     membership.start(address);
-    closers.push(new ReplicaMaintenance(catalog, membership, QUICK)::close);
+    closers.push(new ReplicaMaintenance(catalog, membership, QUICK, _ -> false)::close);
     IntStream.range(0, 4).forEach(i -> start(w(i)));
     await("four workers", () -> membership.topology().up().size() == 4);
   }

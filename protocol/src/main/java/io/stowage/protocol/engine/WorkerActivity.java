@@ -12,6 +12,7 @@ import java.util.Optional;
  * @param stages how far it has come with the task batches that it has started and not yet answered
  * @param process a number that is new whenever the worker restarts, or zero if it is not known
  * @param spareDiskBytes its free space, and what its temporary files take
+ * @param diskCapacity the size of its disks
  * @param diskError why a disk that it uses takes no writes
  */
 public record WorkerActivity(
@@ -20,6 +21,7 @@ public record WorkerActivity(
     List<StageProgress> stages,
     long process,
     long spareDiskBytes,
+    long diskCapacity,
     Optional<String> diskError) {
   public static final WorkerActivity NONE = new WorkerActivity(0, 0, List.of(), 0);
 
@@ -29,7 +31,7 @@ public record WorkerActivity(
 
   /** For a worker whose disks are not known to be short of room. */
   public WorkerActivity(int busyCores, long sentBytes, List<StageProgress> stages, long process) {
-    this(busyCores, sentBytes, stages, process, Long.MAX_VALUE, Optional.empty());
+    this(busyCores, sentBytes, stages, process, Long.MAX_VALUE, Long.MAX_VALUE, Optional.empty());
   }
 
   /**

@@ -17,6 +17,7 @@ public final class ActivityMessageCodec {
             .setBusyCores(activity.busyCores())
             .setSentBytes(activity.sentBytes())
             .setSpareDiskBytes(activity.spareDiskBytes())
+            .setDiskCapacity(activity.diskCapacity())
             .setDiskError(activity.diskError().orElse(""))
             .setProcess(activity.process());
     for (WorkerActivity.StageProgress stage : activity.stages()) {
@@ -53,6 +54,7 @@ public final class ActivityMessageCodec {
             .toList(),
         message.getProcess(),
         message.getSpareDiskBytes(),
+        message.getDiskCapacity(),
         Optional.of(message.getDiskError()).filter(error -> !error.isEmpty()));
   }
 

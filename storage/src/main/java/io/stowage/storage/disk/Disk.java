@@ -35,6 +35,8 @@ public final class Disk {
   /** Free space and temporary files together, at the last check. */
   private volatile long spareBytes = UNMEASURED;
 
+  private volatile long capacity = UNMEASURED;
+
   /** What the file system called the folder at the first check. */
   private volatile @Nullable Object identity;
 
@@ -93,6 +95,11 @@ public final class Disk {
     return spareBytes;
   }
 
+  /** The size of its file system, at the last check. */
+  long capacity() {
+    return capacity;
+  }
+
   void addTempBytes(long more) {
     tempBytes.add(more);
   }
@@ -118,6 +125,10 @@ public final class Disk {
               freeBytes = free;
               spareBytes = free + tempBytes.sum();
             });
+    FileStore known = fileStore;
+    if (known != null) {
+      capacity = known.getTotalSpace();
+    }
     if (suspected.getAndSet(false) || probeFails) {
       probeFails = true;
       syncAByte();

@@ -88,6 +88,11 @@ public final class DiskSet {
     return working.stream().mapToLong(Disk::spareBytes).sum();
   }
 
+  /** The most that files could take, if the disks had nothing else. */
+  public long capacity() {
+    return working.stream().mapToLong(Disk::capacity).sum();
+  }
+
   /**
    * Should be called every second, and never waits for a disk. Returns how many seconds the slowest
    * disk has lately taken for a call.

@@ -233,6 +233,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
                 .toList(),
             process,
             store.disks().spareBytes(),
+            store.disks().capacity(),
             store.disks().error()));
   }
 

@@ -330,8 +330,12 @@ public final class AccessControl {
 
   private boolean hasRight(CatalogUser user, RequiredPrivilege required) {
     if (isAudit(required.table())) {
-      // Not even a superuser can change it.
+      // Not even a superuser can change it, apart from giving up its lost files.
       return user.equals(CatalogUser.SYSTEM)
+          || (required.right() == RequiredPrivilege.Right.TRUNCATE
+              && user.superuser()
+              && required.table().equals(directory.keyOf(Privilege.AUDIT))
+              && exists(required.table()))
           || (required.right() == RequiredPrivilege.Right.SELECT
               && has(user, Privilege.SELECT, Privilege.AUDIT));
     }

@@ -63,9 +63,14 @@ public record SystemTableVisibility(
     return readable.isEmpty();
   }
 
-  /** The stored part of the audit is listed nowhere, since nobody can do anything with it. */
+  /** The stored part of the audit is left out, since nobody can do anything with it. */
   public boolean includes(String table) {
     return covers(tables, table) && !table.equals(Privilege.AUDIT);
+  }
+
+  /** A superuser does see it while it lacks a file. */
+  public boolean includes(String table, int minCopies) {
+    return includes(table) || (table.equals(Privilege.AUDIT) && minCopies == 0 && user.superuser());
   }
 
   /**

@@ -12,6 +12,7 @@ import java.util.Collection;
  * @param rack empty if racks are not named
  * @param memory the bytes that its operators may use
  * @param kernel identifies the running kernel, or is empty if an operator has named the machine
+ * @param lostDisks how many of its disks it has given up since it started
  */
 public record WorkerSpec(
     WorkerId id,
@@ -21,7 +22,21 @@ public record WorkerSpec(
     int cores,
     long memory,
     SoftwareRelease release,
-    String kernel) {
+    String kernel,
+    int lostDisks) {
+  /** A worker that has all its disks. */
+  public WorkerSpec(
+      WorkerId id,
+      NodeAddress address,
+      String machine,
+      String rack,
+      int cores,
+      long memory,
+      SoftwareRelease release,
+      String kernel) {
+    this(id, address, machine, rack, cores, memory, release, kernel, 0);
+  }
+
   /** A worker whose machine an operator has named. */
   public WorkerSpec(
       WorkerId id,
@@ -47,7 +62,8 @@ public record WorkerSpec(
         .findFirst()
         .map(
             other ->
-                new WorkerSpec(id, address, other.machine, rack, cores, memory, release, kernel))
+                new WorkerSpec(
+                    id, address, other.machine, rack, cores, memory, release, kernel, lostDisks))
         .orElse(this);
   }
 }

@@ -253,7 +253,10 @@ public sealed interface CatalogQuery<R> extends CatalogRead<R> {
   /** The size of the live files that each worker holds. */
   record SumReplicaBytesByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
 
-  /** The part of those bytes that repair is about to give up. */
+  /** The replicas that the catalog has given up, and that their workers have yet to delete. */
+  record CountRevokedByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
+
+  /** The size of the replicas that repair is about to give up. */
   record SumSurplusBytesByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
 
   /**

@@ -75,9 +75,15 @@ public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
    * lets it back in.
    *
    * @param checked whether to refuse if fewer than two other machines are up
+   * @param emptied whether it has deleted all its replicas, so that no erasure need name it. That
+   *     is taken for granted if it is down.
    */
-  record Drain(WorkerId worker, boolean leaving, boolean checked)
+  record Drain(WorkerId worker, boolean leaving, boolean checked, boolean emptied)
       implements MembershipCatalogCommand<RegisteredWorker> {
+    public Drain(WorkerId worker, boolean leaving, boolean checked) {
+      this(worker, leaving, checked, false);
+    }
+
     public Drain(WorkerId worker, boolean leaving) {
       this(worker, leaving, false);
     }

@@ -10,7 +10,9 @@ import io.stowage.catalog.reply.MaterializedTable;
 import io.stowage.catalog.reply.SchemaObject;
 import io.stowage.catalog.table.MetadataSize;
 import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectKind;
 import io.stowage.model.schema.ObjectNames;
@@ -345,6 +347,11 @@ public record NamespaceReader(Namespace names) {
       accessControl().requireRightToName(user, name);
     }
     accessControl().require(user, List.of(new RequiredPrivilege(names.keyOf(name), need.right())));
+    if (need.equals(RequiredPrivilege.of(Privilege.AUDIT, Privilege.TRUNCATE))
+        && names.transaction().isPresent()) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "no transaction can change the audit");
+    }
   }
 
   private boolean readsKeys(RequiredPrivilege need) {

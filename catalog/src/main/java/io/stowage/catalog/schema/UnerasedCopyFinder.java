@@ -15,6 +15,7 @@ import io.stowage.model.access.UserIdentity;
 import io.stowage.model.table.NamedStoredJoin;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -59,8 +60,13 @@ public final class UnerasedCopyFinder {
     }
   }
 
-  /** For one table or all, as far as the user owns them and they have been erased. */
-  public List<UnerasedCopy> find(Optional<String> table, ClusterTopology topology) {
+  /**
+   * For one table or all, as far as the user owns them and they have been erased.
+   *
+   * @param emptied the drained workers whose disks are known to have no replicas
+   */
+  public List<UnerasedCopy> find(
+      Optional<String> table, ClusterTopology topology, Set<WorkerId> emptied) {
     return table
         .map(name -> Stream.of(objects.keyOf(name)))
         .orElseGet(() -> objects.tables().versionSets().keySet().stream())
@@ -82,22 +88,27 @@ public final class UnerasedCopyFinder {
                     backupsOf(key),
                     boundsOf(key),
                     layoutsOf(key),
-                    absentWorkers(key, topology)))
+                    disksOutOfReach(key, topology, emptied)))
         .distinct()
         .toList();
   }
 
   /**
    * The catalog forgets who held a file that it has given up, so any worker that is away may have
-   * one. It deletes those when it returns, which a drained worker is not expected to do.
+   * one, and so may any disk that a worker no longer uses.
    */
-  private Stream<UnerasedCopy> absentWorkers(String key, ClusterTopology topology) {
+  private Stream<UnerasedCopy> disksOutOfReach(
+      String key, ClusterTopology topology, Set<WorkerId> emptied) {
     return topology.workers().values().stream()
-        .filter(worker -> !worker.serves() && !worker.leaving())
+        .filter(
+            worker ->
+                worker.serves() ? worker.spec().lostDisks() > 0 : !emptied.contains(worker.id()))
         .map(
             worker ->
                 new UnerasedCopy(
-                    objects.directory().nameOf(key), "absent worker", worker.id().name()));
+                    objects.directory().nameOf(key),
+                    worker.serves() ? "failed disk" : "absent worker",
+                    worker.id().name()));
   }
 
   private Stream<UnerasedCopy> layoutsOf(String key) {

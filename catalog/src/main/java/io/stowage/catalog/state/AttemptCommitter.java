@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.audit.AuditRecorder;
+import io.stowage.catalog.audit.LostAuditFiles;
 import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobRecord;
@@ -26,6 +27,7 @@ import io.stowage.catalog.table.ReplacementCopies;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -138,12 +140,14 @@ final class AttemptCommitter {
       return new CommitReply.Deferred(awaited.get().id());
     }
     TableChange change =
-        detector
-            .rebased(command.change())
-            .withFiles(
-                command.change().files().stream()
-                    .map(file -> withValidReceipts(file, command))
-                    .toList());
+        name.equals(Privilege.AUDIT) && command.change() instanceof TableChange.Truncate
+            ? LostAuditFiles.removalFrom(tables.manifest(target).orElseThrow(), nodes.topology())
+            : detector
+                .rebased(command.change())
+                .withFiles(
+                    command.change().files().stream()
+                        .map(file -> withValidReceipts(file, command))
+                        .toList());
     long required = requiredMachines(job, target, change);
     List<FileId> unsafe =
         change.files().stream()

@@ -202,7 +202,8 @@ public final class CatalogImage {
             nodes.hasUnboundViews(),
             nodes.placementDue(),
             List.of(),
-            nodes.mirrors());
+            nodes.mirrors(),
+            nodes.emptied());
     // Forget the revocations: a revoked replica may since have become one of the last.
     var copies =
         new ReplicaTracker.Image(

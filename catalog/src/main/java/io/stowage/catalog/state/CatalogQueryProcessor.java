@@ -183,7 +183,7 @@ final class CatalogQueryProcessor {
       case CatalogQuery.FindUnerasedCopies(UserIdentity user, Optional<String> table) ->
           ready(
               new UnerasedCopyFinder(names.objects(), user, replicas.keptFiles())
-                  .find(table, nodes.topology()));
+                  .find(table, nodes.topology(), nodes.emptied()));
       case CatalogQuery.ReadObjectState(String name) ->
           ready(new ReceiptWriter(names).stateOf(name));
       case CatalogQuery.ReadNights read ->
@@ -233,6 +233,7 @@ final class CatalogQueryProcessor {
       case CatalogQuery.FindGroupFamily find -> searches.groupFamily(find, attempts);
       case CatalogQuery.MayRegroupByAppend(String name) -> ready(names.mayRegroupByAppend(name));
       case CatalogQuery.FindMisplacedTables find -> searches.misplacedTables(find);
+      case CatalogQuery.CountRevokedByWorker() -> ready(replicas.revokedCounts());
       case CatalogQuery.SumSurplusBytesByWorker() ->
           inTurn(repairSearch, left, searches::surplusBytes);
       case CatalogQuery.FindRepairs find ->

@@ -49,6 +49,9 @@ final class NodeRegistry {
   /** The cluster version from which the placement follows a change of a worker's rack. */
   private static final int CHANGED_RACKS_VERSION = 9;
 
+  /** The cluster version from which it is recorded that a drained worker's disks are empty. */
+  private static final int EMPTIED_WORKERS_VERSION = 9;
+
   /** Some workers never return, so beyond this number the two oldest are made one. */
   private static final int MOST_FORMER_PLACEMENTS = 16;
 
@@ -64,7 +67,8 @@ final class NodeRegistry {
       boolean hasUnboundViews,
       boolean placementDue,
       List<WorkerId> givenUp,
-      List<GroupMirrors> mirrors) {
+      List<GroupMirrors> mirrors,
+      List<WorkerId> emptied) {
     static final Image EMPTY =
         new Image(
             1,
@@ -76,6 +80,7 @@ final class NodeRegistry {
             0,
             false,
             false,
+            List.of(),
             List.of(),
             List.of());
   }
@@ -94,6 +99,9 @@ final class NodeRegistry {
 
   /** The absent workers that are to lose their places in the next placement. */
   private final Set<WorkerId> givenUp;
+
+  /** The drained workers that have no replicas left on their disks, until they join again. */
+  private final Set<WorkerId> emptied;
 
   private List<GroupMirrors> mirrors;
   private long version;
@@ -122,6 +130,7 @@ final class NodeRegistry {
     placementDue = image.placementDue();
     givenUp = new TreeSet<>(image.givenUp());
     mirrors = image.mirrors();
+    emptied = new TreeSet<>(image.emptied());
   }
 
   Image image() {
@@ -136,7 +145,12 @@ final class NodeRegistry {
         hasUnboundViews,
         placementDue,
         List.copyOf(givenUp),
-        mirrors);
+        mirrors,
+        List.copyOf(emptied));
+  }
+
+  Set<WorkerId> emptied() {
+    return Set.copyOf(emptied);
   }
 
   long version() {
@@ -235,6 +249,7 @@ final class NodeRegistry {
   RegisteredWorker admit(RegisteredWorker joining, long now) {
     RegisteredWorker worker =
         store(joining.in(joining.leaving() ? WorkerState.DRAINING : WorkerState.UP, now));
+    emptied.remove(worker.id());
     if (placement.isPresent() && !isPlacedWell(placement.get(), worker)) {
       restorePlaces(worker.id());
       adjustPlacement(_ -> true);
@@ -285,11 +300,18 @@ final class NodeRegistry {
 
   RegisteredWorker drain(MembershipCatalogCommand.Drain command, long now) {
     RegisteredWorker worker = worker(command.worker());
-    if (worker.leaving() == command.leaving()) {
-      return worker;
-    }
-    if (command.checked()) {
+    boolean changes = worker.leaving() != command.leaving();
+    if (changes && command.checked()) {
       topology().requireEnoughMachinesWithout(worker.id());
+    }
+    if (!command.leaving()) {
+      emptied.remove(worker.id());
+    } else if ((command.emptied() || worker.state() == WorkerState.DEAD)
+        && clusterVersion >= EMPTIED_WORKERS_VERSION) {
+      emptied.add(worker.id());
+    }
+    if (!changes) {
+      return worker;
     }
     RegisteredWorker marked =
         new RegisteredWorker(

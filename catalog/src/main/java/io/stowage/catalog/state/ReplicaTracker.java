@@ -374,6 +374,13 @@ final class ReplicaTracker {
     return (worker, file) -> files.getOrDefault(worker, Set.of()).contains(file);
   }
 
+  Map<WorkerId, Long> revokedCounts() {
+    Map<WorkerId, Long> counts = new TreeMap<>();
+    revoked.forEach((worker, copies) -> counts.put(worker, (long) copies.size()));
+    counts.values().removeIf(count -> count == 0);
+    return counts;
+  }
+
   private Stream<ReplicaReport> validReports(List<ReplicaReport> reports) {
     return reports.stream()
         .filter(

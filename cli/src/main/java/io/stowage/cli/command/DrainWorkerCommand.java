@@ -37,6 +37,11 @@ public final class DrainWorkerCommand extends CliSubcommand {
     } else {
       drain.begin();
       drain.await(progress -> out().printf("%s%n", progress));
+      if (drain.catalog().topology().serves(drain.worker()) && !drain.tryConfirmEmptied()) {
+        out()
+            .printf(
+                "Its disks may still have rows. Once it is stopped, wipe them and drain it again.%n");
+      }
       out().printf("%s holds nothing that is needed, and may be stopped.%n", worker);
     }
   }

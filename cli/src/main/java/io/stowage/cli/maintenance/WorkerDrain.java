@@ -26,6 +26,9 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
   /** How long to wait for the next file to be moved. The wait starts again with each file. */
   private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
 
+  /** A worker deletes a replica within seconds, unless a job or a cursor may still read it. */
+  private static final int POLLS_FOR_DELETION = 40;
+
   public void begin() {
     ClusterTopology topology = catalog.topology();
     topology.requireEnoughMachinesWithout(worker);
@@ -49,6 +52,33 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
     do {
       awaitEmpty(onProgress);
     } while (!staysEmptyUntilWritersEnd(onProgress));
+  }
+
+  /**
+   * Follows {@link #await}. It waits a while for the worker to delete the replicas that it has
+   * given up, and records it if none can be left on its disks.
+   */
+  public boolean tryConfirmEmptied() {
+    for (int polls = 0; hasUndeletedReplicas(); polls++) {
+      if (polls == POLLS_FOR_DELETION || !catalog.topology().serves(worker)) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+    boolean isEmpty =
+        catalog
+            .topology()
+            .worker(worker)
+            .filter(it -> it.serves() && it.leaving() && it.spec().lostDisks() == 0)
+            .isPresent();
+    if (isEmpty) {
+      catalog.call(new MembershipCatalogCommand.Drain(worker, true, true, true));
+    }
+    return isEmpty;
+  }
+
+  private boolean hasUndeletedReplicas() {
+    return catalog.call(new CatalogQuery.CountRevokedByWorker()).containsKey(worker);
   }
 
   private boolean staysEmptyUntilWritersEnd(Consumer<String> onProgress) {

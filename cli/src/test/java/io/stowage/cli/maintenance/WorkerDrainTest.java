@@ -14,6 +14,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
@@ -71,6 +72,18 @@ class WorkerDrainTest {
         });
     assertThat(progress)
         .containsExactly("waiting for job 1, which may be writing to it", "1 files to go");
+
+    catalog.call(new MembershipCatalogCommand.DeclareWorkerDead(DRAINED, incarnation));
+    assertThat(catalog.call(new CatalogQuery.CountRevokedByWorker())).containsEntry(DRAINED, 1L);
+    assertThat(drain.tryConfirmEmptied()).isFalse();
+  }
+
+  @Test
+  void aWorkerWithNothingToDeleteIsEmptiedAtOnce() {
+    var _ = startAWriteOnThreeWorkers();
+    WorkerDrain drain = new WorkerDrain(catalog, DRAINED);
+    drain.begin();
+    assertThat(drain.tryConfirmEmptied()).isTrue();
   }
 
   private JobRecord startAWriteOnThreeWorkers() {

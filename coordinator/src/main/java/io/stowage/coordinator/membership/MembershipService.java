@@ -171,7 +171,8 @@ public final class MembershipService implements CoordinatorApi {
             said.cores(),
             said.memory(),
             said.release(),
-            said.kernel());
+            said.kernel(),
+            said.lostDisks());
     return new WorkerIncarnation(
         said.worker(),
         catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, said.token())).incarnation(),

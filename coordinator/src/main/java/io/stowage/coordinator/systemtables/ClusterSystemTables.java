@@ -124,7 +124,8 @@ final class ClusterSystemTables {
         .values("name", Value.Text.class)
         .map(names -> names.map(Value.Text::value).flatMap(name -> summary(catalog, name)))
         .orElseGet(catalog::allTables)
-        .filter(summary -> pushdown.visibility().includes(summary.table().name()))
+        .filter(
+            summary -> pushdown.visibility().includes(summary.table().name(), summary.minCopies()))
         .map(
             summary ->
                 new TableRow(summary, pushdown.visibility().seesBoundsOf(summary.table().name())));

@@ -13,6 +13,9 @@ import io.stowage.coordinator.replay.MembersAgree;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.coordinator.session.ResultPermit;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -208,6 +211,38 @@ class AuditTest extends InMemoryClusterTestBase {
     assertThat(eve.error(GAPLESS)).startsWith(DENIED);
     assertThatThrownBy(open::require).hasMessageContaining("lost a role");
     keyed.forEach(again -> assertThat(eve.error(again)).doesNotStartWith("no error"));
+  }
+
+  @Test
+  void aSuperuserSeesThatItHasLostFilesAndCanGiveUpThoseAndNoOthers() {
+    String shown = "SELECT name FROM system.tables WHERE min_copies = 0";
+    fill();
+    archive();
+    List<DataFile> lost = cluster.manifest(Privilege.AUDIT).files();
+    long lostRows = lost.stream().mapToLong(DataFile::rows).sum();
+    fill();
+    archive();
+    assertThat(admin.error("TRUNCATE system.audit")).startsWith(DENIED);
+    assertThat(admin.run(shown)).isEmpty();
+
+    for (WorkerId worker : cluster.catalog().topology().workers().keySet()) {
+      lost.forEach(file -> cluster.deleteFrom(worker, file.id()));
+      cluster.restart(worker);
+    }
+    assertThat(admin.run(shown)).isEqualTo("system.audit");
+    assertThat(eve.run(shown)).isEmpty();
+    assertThat(eve.error("TRUNCATE system.audit")).startsWith(DENIED);
+    admin.run("BEGIN");
+    assertThat(admin.error("TRUNCATE system.audit")).startsWith(DENIED);
+    admin.run("ROLLBACK");
+    admin.run("TRUNCATE system.audit");
+
+    assertThat(admin.run(shown)).isEmpty();
+    fill();
+    archive();
+    assertThat(admin.run("SELECT min(id) - 1, max(id) - count(*) FROM system.audit"))
+        .isEqualTo(lostRows + "|" + lostRows);
+    assertThat(accessesOf(BuiltInUsers.ADMIN)).contains("write system.audit");
   }
 
   @Test

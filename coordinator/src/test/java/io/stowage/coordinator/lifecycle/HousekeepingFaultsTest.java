@@ -2,8 +2,10 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.reply.StatementReply;
 import io.stowage.model.error.SqlState;
@@ -139,6 +141,54 @@ class HousekeepingFaultsTest extends InMemoryClusterTestBase {
     assertThat(done.tag().notice().orElse("")).contains("w2 (absent worker)");
     cluster.restart(new WorkerId("w2"));
     assertThat(client.run("SELECT count(*) FROM system.unerased_copies")).isEqualTo("0");
+  }
+
+  @Test
+  void andOneThatWasStoppedBeforeItsDrainHadEmptiedItsDisks() {
+    String named = "SELECT kind, holder FROM system.unerased_copies";
+    var worker = new WorkerId("w2");
+    cluster.catalog().call(new MembershipCatalogCommand.Drain(worker, true));
+    cluster.killAndDeclareDead(worker);
+    client.run("TRUNCATE t");
+    client.run("ALTER TABLE t COMPACT");
+    assertThat(client.run(named)).isEqualTo("absent worker|w2");
+
+    // The operator has wiped its disks.
+    cluster.catalog().call(new MembershipCatalogCommand.Drain(worker, true));
+    assertThat(client.run(named)).isEmpty();
+
+    cluster.restart(worker);
+    cluster.killAndDeclareDead(worker);
+    assertThat(client.run(named)).isEqualTo("absent worker|w2");
+
+    cluster.restart(worker);
+    cluster.catalog().call(new MembershipCatalogCommand.Drain(worker, true, true, true));
+    cluster.killAndDeclareDead(worker);
+    assertThat(client.run(named)).isEmpty();
+  }
+
+  @Test
+  void andOneThatHasGivenUpADisk() {
+    var worker = new WorkerId("w2");
+    WorkerSpec whole = cluster.catalog().topology().worker(worker).orElseThrow().spec();
+    var spec =
+        new WorkerSpec(
+            worker,
+            whole.address(),
+            whole.machine(),
+            "",
+            whole.cores(),
+            whole.memory(),
+            whole.release(),
+            "",
+            1);
+    cluster.catalog().call(new MembershipCatalogCommand.RegisterWorker(spec, "again"));
+    cluster.restart(worker);
+    client.run("TRUNCATE t");
+
+    var done = (StatementReply.Done) client.reply("ALTER TABLE t COMPACT");
+
+    assertThat(done.tag().notice().orElse("")).contains("w2 (failed disk)");
   }
 
   @Test

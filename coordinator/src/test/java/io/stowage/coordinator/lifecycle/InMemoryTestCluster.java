@@ -334,6 +334,10 @@ public final class InMemoryTestCluster implements AutoCloseable {
     return engine.link(id).store().inventory().stream().map(entry -> entry.id()).toList();
   }
 
+  void deleteFrom(WorkerId id, FileId file) {
+    engine.link(id).store().delete(file);
+  }
+
   void restart(WorkerId id) {
     killAndDeclareDead(id);
     engine.restart(id);

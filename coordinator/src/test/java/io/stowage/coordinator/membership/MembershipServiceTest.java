@@ -82,7 +82,8 @@ class MembershipServiceTest {
                 SoftwareRelease.CURRENT,
                 Optional.empty(),
                 "",
-                List.of()));
+                List.of(),
+                0));
     assertThat(a.reportInventory(member, FileIdRange.ALL, List.of()).current()).isTrue();
     return member;
   }

@@ -91,6 +91,7 @@ final class RefoundedCatalogTest {
             SoftwareRelease.CURRENT,
             remembered,
             "",
-            List.of()));
+            List.of(),
+            0));
   }
 }

@@ -43,7 +43,8 @@ public interface CoordinatorApi {
       SoftwareRelease release,
       Optional<CatalogOrigin> origin,
       String kernel,
-      List<Long> witnessed) {}
+      List<Long> witnessed,
+      int lostDisks) {}
 
   /** One incarnation of a worker, as numbered by the catalog of this origin. */
   record WorkerIncarnation(WorkerId worker, long incarnation, CatalogOrigin origin) {}

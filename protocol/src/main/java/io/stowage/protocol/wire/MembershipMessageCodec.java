@@ -36,6 +36,7 @@ public final class MembershipMessageCodec {
             .setRack(registration.rack())
             .setKernel(registration.kernel())
             .addAllWitnessed(registration.witnessed())
+            .setLostDisks(registration.lostDisks())
             .setCores(registration.cores())
             .setMemory(registration.memory())
             .setToken(registration.token())
@@ -56,7 +57,8 @@ public final class MembershipMessageCodec {
         VersionedMessageCodec.decode(message.getRelease()),
         message.hasOrigin() ? Optional.of(decode(message.getOrigin())) : Optional.empty(),
         message.getKernel(),
-        message.getWitnessedList());
+        message.getWitnessedList(),
+        message.getLostDisks());
   }
 
   public static MembershipProto.CatalogOrigin encode(CatalogOrigin origin) {

@@ -26,7 +26,7 @@ public final class WorkerMembershipStateMachine {
   private final WitnessedNumbers witnessed;
   private final CoordinatorDirectory coordinators;
   private final Supplier<WorkerRegistration> registrations;
-  private int lostDisksWhenListed;
+  private int lostDisksAtRegistration;
   private volatile Phase phase;
   private volatile long deadIncarnation = -1;
   private volatile CompletableFuture<Void> admitted = new CompletableFuture<>();
@@ -88,10 +88,10 @@ public final class WorkerMembershipStateMachine {
         WorkerIncarnation member = coordinators.ask(link -> link.register(registration));
         joined.remember(member.origin());
         witnessed.verified(registration.witnessed(), member.incarnation());
+        lostDisksAtRegistration = registration.lostDisks();
         phase = new Listing(member);
       }
       case Listing(WorkerIncarnation member) -> {
-        lostDisksWhenListed = inventory.lostDisks();
         phase = new Reporting(member, inventory.list().stream().sorted().toList(), 0);
       }
       case Reporting(WorkerIncarnation member, List<FileId> files, int reported) ->
@@ -99,7 +99,7 @@ public final class WorkerMembershipStateMachine {
       case Serving(WorkerIncarnation member, FileGarbageCollector collector) -> {
         // Only the inventory of a new incarnation tells the catalog which files are gone.
         if (member.incarnation() != deadIncarnation
-            && inventory.lostDisks() == lostDisksWhenListed) {
+            && inventory.lostDisks() == lostDisksAtRegistration) {
           return collector.step();
         }
         admitted = new CompletableFuture<>();

@@ -116,7 +116,8 @@ public final class WorkerMembershipService implements WorkerCordon.Audience, Aut
         SoftwareRelease.CURRENT,
         joined.origin(),
         config.kernel(),
-        witnessed.toPresent());
+        witnessed.toPresent(),
+        inventory.lostDisks());
   }
 
   private Duration sendHeartbeats() {

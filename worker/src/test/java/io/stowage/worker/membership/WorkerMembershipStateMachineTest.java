@@ -111,7 +111,8 @@ class WorkerMembershipStateMachineTest {
                 SoftwareRelease.CURRENT,
                 Optional.empty(),
                 "",
-                witnessed.toPresent()));
+                witnessed.toPresent(),
+                0));
   }
 
   private void follow(WorkerMembershipStateMachine membership, Object... script) {

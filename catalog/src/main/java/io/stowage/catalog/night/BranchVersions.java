@@ -7,7 +7,6 @@ import io.stowage.catalog.nightrecord.NightCall;
 import io.stowage.catalog.nightrecord.TouchedUnits;
 import io.stowage.catalog.schema.InterimVersions;
 import io.stowage.catalog.schema.PastTableReader;
-import io.stowage.catalog.schema.PrivateCopyEditor;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -32,7 +31,8 @@ record BranchVersions(NightBranch branch) {
             .filter(_ -> draftOf(name).stream().allMatch(draft -> draft.writes().isEmpty()))
             .orElseThrow(() -> ReceiptRequest.overtakenAt(name));
     branch.vacate(version.tableId(), name);
-    new PrivateCopyEditor(branch.names(), branch.user()).putTable(name, version, ByteString.EMPTY);
+    branch.editor().putTable(name, version, ByteString.EMPTY);
+    branch.editor().tolerateRowChanges(name);
     var onlyRead =
         new NameDraft.Rewinding(
             NameWrite.END,

@@ -118,6 +118,8 @@ public final class NightRecorder {
     Optional<WriteExtent> extent = TableUnits.extentOf(change, version.map(TableVersion::table));
     if (extent.isEmpty()) {
       changing.remove(name);
+      new AttributeRecorder(store, names, job)
+          .noteRedesign(name, change, version.orElseThrow().table());
     } else if (isOfInterest(job, name)) {
       TouchedUnits units =
           extent.get() == WriteExtent.DEFINITION
@@ -127,6 +129,9 @@ public final class NightRecorder {
                   .touchedBy(
                       change, version.orElseThrow(), StepLabel.of(job.submission()).isPresent());
       changing.put(name, comingChange(job, name, extent.get(), units, false));
+    }
+    if (change instanceof TableChange.Drop) {
+      noteTakenBack(name, NameWrite.DROPPED);
     }
   }
 
@@ -138,7 +143,8 @@ public final class NightRecorder {
           .transaction()
           .ifPresent(
               open -> {
-                new NightBranch(timelines, names, job.submission().principal()).prepareToPublish();
+                new BranchPublisher(new NightBranch(timelines, names, job.submission().principal()))
+                    .prepareToPublish();
                 store
                     .drafts(open.workspace().number())
                     .forEach(
@@ -161,10 +167,17 @@ public final class NightRecorder {
           command instanceof SchemaCommand.RenameObject
               || command instanceof SchemaCommand.UndropTable);
       if (command instanceof SchemaCommand.RestoreTable(String name, String source, _)) {
-        changing.computeIfPresent(
-            name,
-            (_, change) -> change.restoring(new ReceiptWriter(names).restoredStateOf(source)));
+        noteTakenBack(name, new ReceiptWriter(names).stateOfPast(source));
+      } else if (command instanceof SchemaCommand.DropObjects
+          || command instanceof SchemaCommand.PurgeTables) {
+        List.copyOf(changing.keySet()).forEach(name -> noteTakenBack(name, NameWrite.DROPPED));
       }
+    }
+  }
+
+  private void noteTakenBack(String name, String state) {
+    if (new ReceiptWriter(timelines.published()).recordsRestores()) {
+      changing.computeIfPresent(name, (_, change) -> change.restoring(state));
     }
   }
 
@@ -208,8 +221,15 @@ public final class NightRecorder {
             : new PrivateCopyEditor(
                     workspaces.namespaceOf(job.submission()), job.submission().principal())
                 .definitionOf(name);
+    Namespace names = workspaces.namespaceOf(job.submission());
     return new JobEffects.ComingChange(
-        timelines.stateOf(name), extent, units, definition, moves, "");
+        timelines.stateOf(name),
+        extent,
+        units,
+        definition,
+        moves,
+        names.objects().tables().table(names.keyOf(name)),
+        "");
   }
 
   /** An export belongs to its night from before it appears. */

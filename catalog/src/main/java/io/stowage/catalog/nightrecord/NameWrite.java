@@ -22,7 +22,10 @@ import java.util.stream.Stream;
  *     it replaced
  * @param original the published states between which it was made, if a mend has carried it over
  * @param replacedDefinition of the view or schema that had the name, since no history keeps that
- * @param restored the state to which a RESTORE has taken the table back, or else empty
+ * @param restored the state to which a RESTORE has taken the table back, {@link #DROPPED}, or else
+ *     empty
+ * @param changesConstraints whether a replacement has left the table with other keys, CHECKs or
+ *     indexes, which the next one inherits
  */
 public record NameWrite(
     long at,
@@ -32,7 +35,11 @@ public record NameWrite(
     TouchedUnits units,
     Optional<StateChange> original,
     ByteString replacedDefinition,
-    String restored) {
+    String restored,
+    boolean changesConstraints) {
+  /** What a DROP has as its {@code restored}, by which it differs from a RENAME. */
+  public static final String DROPPED = "dropped";
+
   /** The position after all writes. */
   public static final long END = Long.MAX_VALUE;
 
@@ -45,7 +52,7 @@ public record NameWrite(
   /** The states on both sides of a write. */
   public record StateChange(String before, String after) {}
 
-  /** Any write but a RESTORE. */
+  /** Any write but a RESTORE or a DROP. */
   public NameWrite(
       long at,
       WriteAuthor author,
@@ -54,7 +61,7 @@ public record NameWrite(
       TouchedUnits units,
       Optional<StateChange> original,
       ByteString replacedDefinition) {
-    this(at, author, states, extent, units, original, replacedDefinition, "");
+    this(at, author, states, extent, units, original, replacedDefinition, "", false);
   }
 
   /** The first part of a state, which is the id of its object if it tells that. */
@@ -70,6 +77,11 @@ public record NameWrite(
   /** A text that changes whenever a timeline does. */
   public static String revisionOf(List<NameWrite> timeline) {
     return timeline.isEmpty() ? "none" : timeline.getLast().at + ":" + timeline.getLast().after();
+  }
+
+  /** Whether it was the last write at a revision, although others may have joined it since. */
+  public boolean wasLastAt(String revision) {
+    return revision.startsWith(at + ":");
   }
 
   public String before() {
@@ -94,9 +106,35 @@ public record NameWrite(
     return extent == WriteExtent.OBJECT || extent == WriteExtent.DEFINITION;
   }
 
+  /** Whether it has done nothing but add rows. */
+  public boolean onlyAppends() {
+    return extent == WriteExtent.APPEND && units.edited().isEmpty();
+  }
+
+  public NameWrite with(WriteExtent other) {
+    return new NameWrite(
+        at,
+        author,
+        states,
+        other,
+        units,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
+  }
+
   public NameWrite placedAt(long other) {
     return new NameWrite(
-        other, author, states, extent, units, original, replacedDefinition, restored);
+        other,
+        author,
+        states,
+        extent,
+        units,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   public NameWrite between(String before, String after) {
@@ -108,19 +146,39 @@ public record NameWrite(
         units,
         original,
         replacedDefinition,
-        restored);
+        restored,
+        changesConstraints);
   }
 
   public NameWrite replacing(ByteString definition) {
-    return new NameWrite(at, author, states, extent, units, original, definition, restored);
+    return new NameWrite(
+        at, author, states, extent, units, original, definition, restored, changesConstraints);
   }
 
   public NameWrite with(TouchedUnits other) {
-    return new NameWrite(at, author, states, extent, other, original, replacedDefinition, restored);
+    return new NameWrite(
+        at,
+        author,
+        states,
+        extent,
+        other,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   public NameWrite with(WriteAuthor other) {
-    return new NameWrite(at, other, states, extent, units, original, replacedDefinition, restored);
+    return new NameWrite(
+        at,
+        other,
+        states,
+        extent,
+        units,
+        original,
+        replacedDefinition,
+        restored,
+        changesConstraints);
   }
 
   /** One write with the effect of this and the next. */
@@ -133,7 +191,8 @@ public record NameWrite(
         units.then(next.units),
         Optional.empty(),
         replacedDefinition,
-        next.restored.isEmpty() ? restored : next.restored);
+        next.restored.isEmpty() ? restored : next.restored,
+        changesConstraints || next.changesConstraints);
   }
 
   private WriteExtent extentWith(NameWrite next) {

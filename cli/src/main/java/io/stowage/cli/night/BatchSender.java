@@ -13,7 +13,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.table.SqlIdentifiers;
-import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -96,15 +95,14 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
             job.settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
         call(branch, batch.before().get(step));
         long rows = branch.run(job, receiptOf(step));
-        // The tag of an ALTER TABLE has no count, and a branch has no key to look it up by.
-        boolean isCounted =
-            step.job().statements().stream()
-                .noneMatch(SqlStatement.ReplaceSubpartition.class::isInstance);
+        // A branch has no key by which to look a count up.
+        boolean isCounted = step.job().statements().stream().noneMatch(StatementEffect::hasNoCount);
         results.put(step, isCounted ? done(rows, start) : done("replaced", start));
       }
       branch.prepare(
           current.job().settings(), receiptFor(StepId.NOBODY, List.of(ReceiptRequest.ANY_STATE)));
       call(branch, batch.last());
+      refit(branch);
       branch.commit();
       return;
     } catch (SQLException e) {
@@ -154,6 +152,17 @@ record BatchSender(NightPlan plan, RetryingJobSubmitter cluster) {
                     writes.subList(writes.indexOf(rows.write()) + 1, writes.size()),
                     movesRows));
       }
+    }
+  }
+
+  /** Moves the rows of the tables that were put back into the layouts that they have by now. */
+  private static void refit(RetryingJobSubmitter.Branch branch) throws SQLException {
+    String saved = "pg_temp." + SqlIdentifiers.quote("rows of a mend");
+    for (String table : ((NightReply.Misfits) branch.call(new NightCall.FindMisfits())).tables()) {
+      branch.execute("CREATE TABLE %s AS TABLE %s".formatted(saved, qualified(table)));
+      var _ = branch.call(new NightCall.Refit(table));
+      branch.execute("INSERT INTO %s TABLE %s".formatted(qualified(table), saved));
+      branch.execute("DROP TABLE " + saved);
     }
   }
 

@@ -303,7 +303,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         Connection connection = prepare(job, isQuery && unsettled.isPresent() ? "" : key, receipt);
         sent = true;
         long rows = send(connection, job);
-        return job.statements().getFirst() instanceof SqlStatement.ReplaceSubpartition
+        return StatementEffect.hasNoCount(job.statements().getFirst())
             ? rowsWrittenUnder(key)
             : rows;
       } catch (SQLException e) {
@@ -345,7 +345,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
         });
   }
 
-  /** The tag of an ALTER TABLE has no count. */
+  /** For a statement whose tag has no count. */
   private long rowsWrittenUnder(String key) {
     return figureUnder(key, "max(output_rows)");
   }

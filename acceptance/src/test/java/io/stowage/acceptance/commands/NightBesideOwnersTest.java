@@ -130,6 +130,30 @@ final class NightBesideOwnersTest {
     assertThat(cluster.column(DESIGN)).isEqualTo(declared);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE INDEX by_k ON t (k)",
+        "DROP INDEX old",
+        "ALTER TABLE t ADD LAYOUT l PARTITIONED BY HASH (day)",
+        "ALTER TABLE t SET PARTITIONED BY HASH (day)"
+      })
+  void aStepThatLoadsAndDeclaresIsReplayed(String design) throws Exception {
+    createT();
+    cluster.execute("CREATE INDEX old ON t (day)");
+    String night = "BEGIN; INSERT INTO t SELECT k, 1 FROM source; %s; COMMIT".formatted(design);
+    run(night).succeeded();
+    cluster.execute("CREATE INDEX theirs ON t (k, day); INSERT INTO t VALUES (9, 9)");
+    List<String> declared = cluster.column(DESIGN);
+
+    for (String mended : List.of("2", "3")) {
+      correctSource();
+      run(night).succeeded();
+      assertThat(cluster.column("SELECT k FROM t")).containsExactly("0", mended, "9");
+      assertThat(cluster.column(DESIGN)).isEqualTo(declared);
+    }
+  }
+
   @Test
   void aCorrectedLayoutOfTheNightsOwnIsApplied() throws Exception {
     String night =
@@ -160,12 +184,12 @@ final class NightBesideOwnersTest {
     cluster.execute(theirs);
     List<String> attributes = attributes();
 
-    for (int added : List.of(0, 0)) {
+    for (int added : List.of(0, 10)) {
       correctSource();
       run(night.formatted(added, own)).succeeded();
       assertThat(attributes()).isEqualTo(attributes);
     }
-    assertThat(cluster.column("TABLE t")).containsExactly("3");
+    assertThat(cluster.column("TABLE t")).containsExactly("13");
   }
 
   @Test
@@ -181,6 +205,37 @@ final class NightBesideOwnersTest {
             cluster.column(
                 "SELECT 1 FROM system.table_history WHERE name = 't' AND kept_until > now() + interval '6 days'"))
         .isNotEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          GRANT SELECT ON t TO bo | GRANT SELECT ON t TO cy | cy SELECT
+          GRANT SELECT, DELETE ON t TO bo | GRANT SELECT ON t TO bo | bo SELECT
+          GRANT SELECT ON t TO bo, cy | GRANT SELECT ON ALL TABLES IN SCHEMA public TO cy | cy SELECT
+          COMMENT ON COLUMN t.k IS 'mine' | COMMENT ON TABLE t IS 'mine' | table mine
+          BEGIN; INSERT INTO t VALUES (1); GRANT SELECT ON t TO bo; COMMIT | BEGIN; INSERT INTO t VALUES (1); COMMENT ON TABLE t IS 'mine'; COMMIT | table mine
+          """)
+  void aCorrectedGrantOrCommentIsUndone(String wrong, String right, String left) throws Exception {
+    run("CREATE TABLE t AS TABLE source; " + wrong).succeeded();
+
+    run("CREATE TABLE t AS TABLE source; " + right).succeeded();
+
+    assertThat(attributes()).containsExactly(left);
+  }
+
+  @Test
+  void whatWasThereBeforeTheNightComesBack() throws Exception {
+    createT();
+    cluster.execute("GRANT SELECT ON t TO bo, cy");
+    run("REVOKE SELECT ON t FROM bo").succeeded();
+
+    run("REVOKE SELECT ON t FROM cy").succeeded();
+
+    assertThat(attributes()).containsExactly("bo SELECT");
   }
 
   @ParameterizedTest

@@ -47,10 +47,10 @@ public record AttributeRecorder(NightStore store, Namespace names, JobRecord job
   void noteRedesign(String name, TableChange change, Table table) {
     if (names.objects().mendsCarefully()
         && !job.submission().principal().equals(UserIdentity.SYSTEM)
-        && store.lastWrite(name).isPresent()) {
+        && store.isWatchedBy(transaction(), name)) {
       StepId author = step().orElse(StepId.NOBODY);
       for (Redesign.DesignPart part : Redesign.partsOf(change, table)) {
-        long at = store.lastWrite(name).orElseThrow().at() + 1;
+        long at = store.lastWrite(name).map(write -> write.at() + 1).orElse(0L);
         store.put(transaction(), new Redesign(name, part, author, at));
       }
     }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.night;
 
 import io.stowage.catalog.job.ReceiptRequest;
+import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.schema.CopyDesignEditor;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -28,6 +29,25 @@ record DesignCarrier(NightBranch branch) {
         .filter(draft -> lacksLayout(draft) && editorOf(draft).hasPublishedColumns())
         .map(NameDraft::name)
         .toList();
+  }
+
+  /** Drops the second layouts that were added together with rows which have just been put back. */
+  void rewind(String name, List<NameWrite> writes) {
+    var editor = new CopyDesignEditor(branch.editor(), name);
+    if (editor.isCopyOfPublishedTable()) {
+      editor.dropSecondLayouts(
+          store().redesigns(0, name).stream()
+              .filter(it -> it.part().kind() == Redesign.PartKind.SECOND_LAYOUT)
+              .filter(it -> cameWithRows(it, writes))
+              .map(it -> it.part().name())
+              .collect(Collectors.toSet()));
+    }
+  }
+
+  private boolean cameWithRows(Redesign redesign, List<NameWrite> writes) {
+    return store().isNightOf(branch.user(), redesign.author().night())
+        && writes.stream()
+            .anyMatch(it -> it.step().equals(redesign.author()) && it.extent() != WriteExtent.NONE);
   }
 
   void refit(String name) {
@@ -84,7 +104,12 @@ record DesignCarrier(NightBranch branch) {
         .flatMap(
             rewinding ->
                 store().redesigns(0, draft.name()).stream()
-                    .filter(it -> it.at() > rewinding.from() && !isSuperseded(it)))
+                    .filter(
+                        it ->
+                            it.at() > rewinding.from()
+                                || cameWithRows(
+                                    it, branch.timelines().read(draft.name(), rewinding.from())))
+                    .filter(it -> !isSuperseded(it)))
         .toList();
   }
 

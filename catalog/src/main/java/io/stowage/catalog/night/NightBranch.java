@@ -76,6 +76,9 @@ record NightBranch(NameTimelines timelines, Namespace names, UserIdentity user) 
     long copiedThrough = 0;
     if (names.objects().mendsCarefully()) {
       editor().tolerateRowChanges(name);
+      if (!call.revision().isEmpty() && !restoration.hidden.isEmpty()) {
+        new DesignCarrier(this).rewind(name, past.writes());
+      }
       copiedThrough = call.revision().isEmpty() ? 0 : timelines.noteCopied(name);
     }
     var rewinding =

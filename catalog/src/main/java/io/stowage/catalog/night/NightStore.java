@@ -122,7 +122,7 @@ public final class NightStore {
 
   /** Whether the night's files no longer have the step. */
   boolean isWithdrawn(StepId id) {
-    return step(id).filter(it -> it.progress().state().equals("withdrawn")).isPresent();
+    return step(id).filter(it -> it.progress().state().equals(NightStep.WITHDRAWN)).isPresent();
   }
 
   List<NightStep> steps(long night, long first, int limit) {
@@ -210,6 +210,14 @@ public final class NightStore {
 
   Optional<NameWrite> lastWrite(String name) {
     return decode(pages.descendingUnder(WRITES.and(name)), WRITE).findFirst();
+  }
+
+  /** Whether the name has a timeline, or gets one when the transaction commits. */
+  boolean isWatchedBy(long transaction, String name) {
+    return lastWrite(name).isPresent()
+        || draft(transaction, name).stream()
+            .flatMap(draft -> draft.writes().stream())
+            .anyMatch(write -> !write.step().equals(StepId.NOBODY));
   }
 
   Optional<NameWrite> writeBefore(String name, long position) {
@@ -313,7 +321,7 @@ public final class NightStore {
   void noteCommitted(long transaction, LongSupplier sequence) {
     decode(pages.under(attributesOf(transaction)), ATTRIBUTE).toList().forEach(it -> put(0, it));
     decode(pages.under(redesignsOf(transaction)), REDESIGN).toList().stream()
-        .filter(it -> lastWrite(it.table()).isPresent())
+        .filter(it -> isWatchedBy(transaction, it.table()))
         .forEach(it -> put(0, it.placedAt(sequence.getAsLong())));
   }
 

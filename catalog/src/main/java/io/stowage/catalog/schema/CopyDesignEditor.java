@@ -70,6 +70,14 @@ public record CopyDesignEditor(PrivateCopyEditor copies, String name) {
     }
   }
 
+  public void dropSecondLayouts(Set<String> layouts) {
+    for (SecondLayout layout : own().secondLayouts()) {
+      if (layouts.contains(layout.name())) {
+        apply(new TableChange.DropLayout(layout.name()));
+      }
+    }
+  }
+
   /** An index finds its columns by name, and goes with any that the copy lacks. */
   public void takePublishedIndexes(Set<String> indexes) {
     setConstraints(
@@ -95,9 +103,12 @@ public record CopyDesignEditor(PrivateCopyEditor copies, String name) {
     if (Set.copyOf(constraints).equals(Set.copyOf(own.constraints()))) {
       return;
     }
-    var change =
+    apply(
         new TableChange.AlterFields(
-            own.layoutVersion(), Field.identified(own.fields()), false, constraints, List.of());
+            own.layoutVersion(), Field.identified(own.fields()), false, constraints, List.of()));
+  }
+
+  private void apply(TableChange change) {
     String key = names().keyOf(name);
     long number = nextNumber();
     tables()

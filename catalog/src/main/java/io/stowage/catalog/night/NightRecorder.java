@@ -232,6 +232,11 @@ public final class NightRecorder {
         "");
   }
 
+  /** Forgets the changes of a command that has thrown. The timelines show them as unlisted. */
+  public void endCommand() {
+    changing.clear();
+  }
+
   /** An export belongs to its night from before it appears. */
   public void noteExporting(JobRecord job) {
     StepLabel.of(job.submission())

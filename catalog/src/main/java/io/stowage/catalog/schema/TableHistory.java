@@ -299,13 +299,24 @@ public final class TableHistory {
   public void settle(long job, CatalogTime now) {
     while (!changing.isEmpty()) {
       var table = changing.pollFirstEntry();
-      pending.noteChanged(table.getKey());
-      settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
-      table.getValue().ifPresent(former -> former.unpin.run());
+      try {
+        pending.noteChanged(table.getKey());
+        settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
+      } finally {
+        table.getValue().ifPresent(former -> former.unpin.run());
+      }
       date(StorageKeys.of(0, table.getKey()));
     }
     purged.forEach(retention::purge);
     purged.forEach(pending::noteChanged);
+    endCommand();
+  }
+
+  /** Forgets whatever the present command has left unsettled. */
+  public void endCommand() {
+    while (!changing.isEmpty()) {
+      changing.pollFirstEntry().getValue().ifPresent(former -> former.unpin.run());
+    }
     purged.clear();
     committedDrops.clear();
     committed = Optional.empty();

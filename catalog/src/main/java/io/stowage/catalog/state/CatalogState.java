@@ -78,6 +78,7 @@ public final class CatalogState {
   private final CommandProposer proposer;
   private final ClusterRestorer restorer;
   private final NightStore nights;
+  private final NightRecorder nightRecorder;
   private final ReadQueue reads = new ReadQueue();
   private final AuditRecorder audit;
 
@@ -137,6 +138,7 @@ public final class CatalogState {
         new JobRecordStore(image.head.lastJob(), image.unfinished, image.history, privateWrites);
     stagedFiles = new StagedFileStore(image.stagedFiles);
     audit = new AuditRecorder(new AuditLog(image.schemas.audit()), nodes::clusterVersion);
+    nightRecorder = new NightRecorder(nights, workspaces);
     var stores =
         new CatalogStores(
             sequence,
@@ -146,7 +148,7 @@ public final class CatalogState {
             jobStore,
             stagedFiles,
             garbageHints,
-            new NightRecorder(nights, workspaces),
+            nightRecorder,
             audit);
     attempts = new AttemptRegistry(stores);
     ender = new JobEnder(stores, attempts);
@@ -272,10 +274,36 @@ public final class CatalogState {
    * @param now the time at which it was accepted, which may be before that of the last command
    * @param capacity how much memory the objects may take, as in {@link CatalogMemoryLimit}
    */
-  @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
   public synchronized <R> R apply(CatalogCommand<R> command, CatalogTime now, long capacity) {
     workspaces.memory().setCapacity(capacity);
     originState.requireTrusted();
+    try {
+      return execute(command, now, capacity);
+    } catch (RuntimeException failure) {
+      if (clusterVersion().orElse(0) >= SoftwareRelease.SETTLED_FAILURES_VERSION) {
+        settleFailedCommand(now);
+      }
+      throw failure;
+    }
+  }
+
+  /**
+   * No snapshot has what the parts keep for the length of one command. If the next command found
+   * that, a member that has just started would differ from the others.
+   */
+  private void settleFailedCommand(CatalogTime now) {
+    nightRecorder.endCommand();
+    try {
+      objects.history().settle(0, now);
+      jobs.recordHeldFailures(now);
+    } catch (RuntimeException _) {
+      objects.history().endCommand();
+      var _ = workspaces.takeAbandonedFailures();
+    }
+  }
+
+  @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
+  private <R> R execute(CatalogCommand<R> command, CatalogTime now, long capacity) {
     boolean founds =
         nodes.clusterVersion() == NodeRegistry.UNFOUNDED
             && (command instanceof MembershipCatalogCommand.RegisterWorker

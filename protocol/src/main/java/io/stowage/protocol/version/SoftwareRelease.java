@@ -162,6 +162,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
    */
   public static final int CAREFUL_MENDS_VERSION = 9;
 
+  /** The cluster version from which a command that throws leaves nothing to the next one. */
+  public static final int SETTLED_FAILURES_VERSION = 9;
+
   private static final int VERSION = 9;
 
   public static final SoftwareRelease CURRENT =

@@ -165,6 +165,9 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version from which a table is given only to an owner who has room for it. */
   public static final int LIMITED_GIFTS_VERSION = 9;
 
+  /** The cluster version from which a command that throws leaves nothing to the next one. */
+  public static final int SETTLED_FAILURES_VERSION = 9;
+
   private static final int VERSION = 9;
 
   public static final SoftwareRelease CURRENT =

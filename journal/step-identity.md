@@ -20,8 +20,9 @@ These were reasoned, and not built.
 | Refuse any other parameter under a name | One night may run a file for each region, into separate tables. |
 | Tell withdrawn steps by the runs of their files | One path may have several sets of parameters, and a step may change its file. |
 | Let `--absent keep` treat shared statements as new | A night that has moved would append twice. Such a command stays stale, and another name does what is wanted. |
+| Undo a removed statement unasked | A file that was cut short, or a migration that was tidied away, would lose its rows. |
 | Hold back only the steps in doubt | The others of a second day would run under the first day's name. |
 
 ## Open problems
-- A removed statement is not undone by itself. The planner and the catalog publish a branch only with a step that writes the table.
+- The planner and the catalog publish a branch only with a step that writes the table. So `--absent undo` corrects a removed change of rows by a DELETE of none, and cannot take a removed CREATE, ALTER or DROP back.
 - A moved file from which a statement was removed, and to which none was added, has no new step. Its old work is only listed.

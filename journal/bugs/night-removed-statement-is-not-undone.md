@@ -6,8 +6,8 @@
 
 **Cause.** A step was undone only by a new one that wrote the same table, and nothing looked at the others.
 
-**Fix.** `AbsentWork` lists all that absent steps have left. The job that uses such a table is stale, and says how to keep the write or take it back. It is not undone unasked, since a branch is published only with a statement that writes the table.
+**Fix.** `AbsentWork` lists all that absent steps have left. The job that uses such a table is stale, until `--absent` says whether to keep the write or take it back. For the second, the command corrects the removed statement by one that changes no rows.
 
-**Test.** `NightIdentityTest.whatARemovedStatementWroteIsNotPassedOver`
+**Test.** `NightIdentityTest.whatARemovedStatementWroteIsNotPassedOver` and `andIsTakenBackBesideOthersRows`
 
 **Cost.** To keep the work of a removed statement, where the night uses its table, takes `--absent keep`.

@@ -126,18 +126,6 @@ final class CommandTestbed implements AutoCloseable {
   /** It gives up at once if the cluster is out of reach. */
   static List<JobEndState> runNight(
       String url, String name, List<JobFile> files, Consumer<String> lines) throws SQLException {
-    var output =
-        new NightRun.NightOutput() {
-          @Override
-          public void say(String line) {
-            lines.accept(line);
-          }
-
-          @Override
-          public void ended(String line, int count, int total) {
-            lines.accept(line);
-          }
-        };
     try (var submitter =
         new RetryingJobSubmitter(
             new CoordinatorConnector(List.of(URI.create(url))), Duration.ZERO)) {
@@ -148,9 +136,23 @@ final class CommandTestbed implements AutoCloseable {
               1,
               submitter,
               new EarlierReleases(submitter)::haveRun,
-              output)
+              outputTo(lines))
           .run();
     }
+  }
+
+  static NightRun.NightOutput outputTo(Consumer<String> lines) {
+    return new NightRun.NightOutput() {
+      @Override
+      public void say(String line) {
+        lines.accept(line);
+      }
+
+      @Override
+      public void ended(String line, int count, int total) {
+        lines.accept(line);
+      }
+    };
   }
 
   static List<JobFile> jobsIn(List<Path> files, Map<String, String> parameters) throws IOException {

@@ -189,9 +189,52 @@ final class NightIdentityTest {
     assertThat(run(load, KEEP).succeeded()).contains("What they wrote stays in t");
     assertRows("t", 2);
 
-    run(file("load.sql", correction + "DELETE FROM t WHERE false;" + report)).succeeded();
+    run(load, UNDO).succeeded();
+    assertThat(run(load).succeeded()).doesNotContain("stays", "rerun");
     assertRows("t", 1, 2);
     assertRows("report", 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t TABLE source; %s",
+        "%s; INSERT INTO t TABLE source",
+        "INSERT INTO t TABLE source; %s; CREATE TABLE r AS TABLE t"
+      })
+  void andIsTakenBackBesideOthersRows(String night) throws Exception {
+    run(file("load.sql", night.formatted("INSERT INTO t VALUES (7)"))).succeeded();
+    cluster.execute("INSERT INTO t VALUES (99)");
+    Path load = file("load.sql", night.formatted(""));
+
+    assertStale(run(load), "to take it back, add --absent undo");
+    run(load, UNDO).succeeded();
+    assertRows("t", 1, 99);
+    cluster.execute("UPDATE source SET k = 2");
+    run(load).succeeded();
+    assertRows("t", 2, 99);
+  }
+
+  @Test
+  void workThatWasKeptIsNotUndoneByAnotherFile() throws Exception {
+    run(file("a.sql", "INSERT INTO t VALUES (1); SELECT 1")).succeeded();
+    run(file("a.sql", "SELECT 1")).succeeded();
+
+    assertThat(run(file("b.sql", "INSERT INTO t VALUES (2)"), KEEP).exit()).isEqualTo(1);
+    assertRows("t", 1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE team.t", "ALTER TABLE team.t RENAME TO old"})
+  void aTableBehindOneThatIsGoneIsLeftAlone(String removal) throws Exception {
+    cluster.execute("CREATE SCHEMA team; CREATE TABLE team.t (k int); INSERT INTO t VALUES (99)");
+    Path load =
+        file("load.sql", "SET search_path = team, public; TRUNCATE t; INSERT INTO t TABLE source");
+    run(load).succeeded();
+    cluster.execute(removal + "; UPDATE source SET k = 2");
+
+    assertThat(run(load).exit()).isEqualTo(1);
+    assertRows("t", 99);
   }
 
   @ParameterizedTest

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 
 /**
  * Opens connections to a cluster's coordinators in round-robin order, skipping those that are down.
@@ -18,7 +19,14 @@ public final class CoordinatorConnector {
   private final List<URI> urls;
   private final AtomicInteger turn = new AtomicInteger();
 
+  private final BiConsumer<URI, Connection> opened;
+
   public CoordinatorConnector(List<URI> urls) {
+    this(urls, (_, _) -> {});
+  }
+
+  private CoordinatorConnector(List<URI> urls, BiConsumer<URI, Connection> opened) {
+    this.opened = opened;
     for (URI url : urls) {
       if (url.getHost() == null
           || !List.of("postgresql", "postgres").contains(String.valueOf(url.getScheme()))) {
@@ -30,11 +38,18 @@ public final class CoordinatorConnector {
     this.urls = List.copyOf(urls);
   }
 
+  public CoordinatorConnector watchedBy(CoordinatorWatchdog watchdog) {
+    return new CoordinatorConnector(urls, watchdog::watch);
+  }
+
   public Connection connect() throws SQLException {
     int first = turn.getAndIncrement();
     for (int tries = 1; ; tries++) {
       try {
-        return connect(urls.get(Math.floorMod(first + tries - 1, urls.size())));
+        URI url = urls.get(Math.floorMod(first + tries - 1, urls.size()));
+        Connection connection = connect(url);
+        opened.accept(url, connection);
+        return connection;
       } catch (SQLException e) {
         if (tries == urls.size() || !SqlErrorClassifier.isWorthRetrying(e)) {
           throw e;

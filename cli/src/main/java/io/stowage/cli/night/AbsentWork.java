@@ -3,15 +3,19 @@ package io.stowage.cli.night;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.ListMultimap;
-import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.SetMultimap;
 import com.google.common.collect.Sets;
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightStep;
 import io.stowage.model.schema.ObjectIds;
+import io.stowage.model.schema.ObjectNames;
 import io.stowage.model.schema.WriteExtent;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.sql.statement.StatementParser;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +37,9 @@ import java.util.stream.Stream;
  * day, and to keep it would keep a mistake. So the night is stale until the user says which it is.
  */
 final class AbsentWork {
+  /** Begins the digest of a step that only takes a removed one back. */
+  static final String UNDOING = "undo ";
+
   private static final int MOST_NAMES = 10;
 
   /** A step's change of a name. The write is empty if the user cannot see the name's timeline. */
@@ -42,7 +49,7 @@ final class AbsentWork {
   private final AbsentJobs stated;
 
   /** A statement that two files share would be taken for done, where each needs its own. */
-  private final boolean mayKeep;
+  private final boolean sharesNoStep;
 
   private final ListMultimap<Long, String> namesById = ArrayListMultimap.create();
   private final List<Remnant> remnants = new ArrayList<>();
@@ -51,7 +58,7 @@ final class AbsentWork {
   AbsentWork(NightSteps steps) {
     this.steps = steps;
     stated = steps.absentJobs;
-    mayKeep = !steps.hasStepOfAnotherSource();
+    sharesNoStep = !steps.hasStepOfAnotherSource();
     List<NightMember> absent = steps.absentMembers();
     if (absent.isEmpty()) {
       return;
@@ -66,7 +73,7 @@ final class AbsentWork {
       for (String name : Sets.filter(step.mayWrite(), NightSteps::isObject)) {
         List<NameWrite> all = steps.series().timelineOf(name).writes();
         Optional<NameWrite> own = all.stream().filter(it -> it.step().equals(step.id)).findAny();
-        if (all.isEmpty() || own.filter(it -> it.extent() != WriteExtent.NONE).isPresent()) {
+        if (all.isEmpty() || own.filter(AbsentWork::hasChangedAnything).isPresent()) {
           remnants.add(new Remnant(step, name, own));
         }
       }
@@ -77,6 +84,11 @@ final class AbsentWork {
     }
     namesById.removeAll(ObjectIds.NONE);
     remnants.removeIf(it -> correctorsOf(it).anyMatch(NightMember::isDone));
+  }
+
+  private static boolean hasChangedAnything(NameWrite write) {
+    return write.extent() != WriteExtent.NONE
+        && (write.extent() != WriteExtent.EDIT || !write.units().all().isEmpty());
   }
 
   private static boolean changesRows(NightMember step, String name) {
@@ -99,10 +111,7 @@ final class AbsentWork {
   Map<NightMember, String> doubts() {
     Map<NightMember, String> doubts = new LinkedHashMap<>();
 
-    if (stated == AbsentJobs.KEEP && mayKeep) {
-      return doubts;
-    }
-    List<Remnant> leftOut = remnants.stream().filter(it -> !steps.isWithdrawn(it.step.id)).toList();
+    List<Remnant> leftOut = remnants.stream().filter(it -> needsAnswer(it.step)).toList();
 
     for (Remnant remnant : leftOut) {
       for (String name : namesOf(remnant)) {
@@ -115,6 +124,15 @@ final class AbsentWork {
     return doubts;
   }
 
+  /** A step that an earlier command has withdrawn would be undone by any that writes its table. */
+  private boolean needsAnswer(NightMember absent) {
+    return !steps.isWithdrawnByCommand(absent) && !(stated == AbsentJobs.KEEP && mayKeep(absent));
+  }
+
+  private boolean mayKeep(NightMember absent) {
+    return sharesNoStep && !steps.isWithdrawn(absent.id);
+  }
+
   /** The table may have been renamed since. */
   private List<String> namesOf(Remnant remnant) {
     long id = NameWrite.idIn(remnant.write.map(NameWrite::after).orElse(""));
@@ -124,7 +142,7 @@ final class AbsentWork {
   private void addDoubtsOutside(Map<NightMember, String> doubts) {
     List<NightMember> writers =
         steps.absentMembers().stream()
-            .filter(it -> !steps.isWithdrawn(it.id))
+            .filter(it -> !steps.isWithdrawn(it.id) && needsAnswer(it))
             .filter(
                 it -> it.result().orElseThrow().writes().stream().anyMatch(NameWrite::isOutside))
             .filter(NightMember::hasJob)
@@ -169,7 +187,7 @@ final class AbsentWork {
   private String doubtOn(NightMember old, String name) {
     Optional<String> parameters = steps.otherParametersOf(old);
     String otherwise =
-        mayKeep
+        mayKeep(old)
             ? "add --absent keep, which runs this job beside it"
             : parameters.isPresent() ? "give the night another name" : "name that file too";
     return "%s has written %s in this night, %s. If this command corrects that job, add --absent undo, which takes back what the absent jobs wrote wherever new ones write. If not, %s"
@@ -186,26 +204,42 @@ final class AbsentWork {
    */
   Map<NightMember, String> usersOfRemovedWork(boolean followsChanges) {
     Map<NightMember, String> stale = new LinkedHashMap<>();
-    for (Remnant remnant : Iterables.filter(remnants, it -> steps.isWithdrawn(it.step.id))) {
-      List<NightMember> correctors = correctorsOf(remnant).toList();
-      if (remnant.write.isEmpty()) {
-        correctors.forEach(
-            it ->
-                stale.putIfAbsent(
-                    it,
-                    "it corrects %s, whose write to %s cannot be found or is hidden from you"
-                        .formatted(remnant.step.title(), remnant.name)));
-      } else if (correctors.isEmpty() && followsChanges && stated != AbsentJobs.KEEP) {
-        firstUserOf(remnant.name, remnant.write.get())
-            .ifPresent(
-                user ->
-                    stale.putIfAbsent(
-                        user,
-                        "%s is no longer in the files, but what it wrote is still in %s. To keep that, add --absent keep. To take it back, put a statement in its place that writes %2$s, such as a DELETE of no rows"
-                            .formatted(remnant.step.title(), remnant.name)));
-      }
+    for (Remnant remnant : Iterables.filter(remnants, it -> it.write.isEmpty())) {
+      correctorsOf(remnant)
+          .forEach(
+              it ->
+                  stale.putIfAbsent(
+                      it,
+                      "it corrects %s, whose write to %s cannot be found or is hidden from you"
+                          .formatted(remnant.step.title(), remnant.name)));
+    }
+    if (followsChanges && stated != AbsentJobs.KEEP) {
+      removedWork()
+          .forEach(
+              (remnant, user) ->
+                  stale.putIfAbsent(
+                      user,
+                      "%s is no longer in the files, but what it wrote is still in %s. To keep that, add --absent keep%s"
+                          .formatted(
+                              remnant.step.title(),
+                              remnant.name,
+                              canUndo(remnant) ? "; to take it back, add --absent undo" : "")));
     }
     return stale;
+  }
+
+  /** What no new step takes back, with the first step to which that matters. */
+  private Map<Remnant, NightMember> removedWork() {
+    Map<Remnant, NightMember> removed = new LinkedHashMap<>();
+    for (Remnant remnant : remnants) {
+      remnant
+          .write
+          .filter(_ -> steps.isWithdrawn(remnant.step.id))
+          .filter(_ -> correctorsOf(remnant).findAny().isEmpty())
+          .flatMap(write -> firstUserOf(remnant.name, write))
+          .ifPresent(user -> removed.put(remnant, user));
+    }
+    return removed;
   }
 
   /** The next step that uses the name, unless it replaces all, or else the last that wrote it. */
@@ -214,7 +248,53 @@ final class AbsentWork {
         users.get(name).stream().filter(it -> !steps.ranBefore(it, write)).findFirst();
     return next.isPresent()
         ? next.filter(it -> !it.overwrites(name) && !it.onlyRemoves(name))
-        : Lists.reverse(users.get(name)).stream().filter(it -> changesRows(it, name)).findFirst();
+        : lastWriterBefore(name, write);
+  }
+
+  private Optional<NightMember> lastWriterBefore(String name, NameWrite write) {
+    return users.get(name).reversed().stream()
+        .filter(it -> changesRows(it, name) && steps.ranBefore(it, write))
+        .findFirst();
+  }
+
+  private static boolean canUndo(Remnant remnant) {
+    return remnant.step.hasJob() && remnant.write.filter(it -> !it.redefines()).isPresent();
+  }
+
+  /**
+   * A mend puts a table back only for a step that writes it. So this corrects each removed change
+   * of rows by a statement that changes none.
+   */
+  NightFiles withCorrectionsOfRemovedWork(NightFiles files) {
+    var replacements = new IdentityHashMap<ScriptJob, List<ScriptJob>>();
+    Maps.filterKeys(removedWork(), AbsentWork::canUndo)
+        .forEach(
+            (remnant, user) -> {
+              // In a file that writes the table anyway, it changes no other job's wait.
+              Optional<NightMember> writer =
+                  lastWriterBefore(remnant.name, remnant.write.orElseThrow());
+              ScriptJob place = writer.orElse(user).job();
+              List<ScriptJob> jobs =
+                  replacements.computeIfAbsent(place, _ -> new ArrayList<>(List.of(place)));
+              jobs.add(writer.isPresent() ? jobs.size() : 0, correctionOf(remnant, place));
+            });
+    return files.replacing(job -> replacements.getOrDefault(job, List.of(job)).stream());
+  }
+
+  private static ScriptJob correctionOf(Remnant remnant, ScriptJob place) {
+    String text =
+        "DELETE FROM %s.%s WHERE false"
+            .formatted(
+                SqlIdentifiers.quote(ObjectNames.schemaOf(remnant.name)),
+                SqlIdentifiers.quote(ObjectNames.localName(remnant.name)));
+    return new ScriptJob(
+        place.file(),
+        place.path(),
+        place.line(),
+        "%s%d %s ".formatted(UNDOING, remnant.step.id.step(), remnant.name),
+        List.of(StatementParser.parseOne(text)),
+        remnant.step.job().settings(),
+        Optional.empty());
   }
 
   /** A sentence for each file with steps whose work stays. */

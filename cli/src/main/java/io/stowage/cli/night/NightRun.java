@@ -228,13 +228,13 @@ public final class NightRun {
   }
 
   private NightPlan plan(Night night, List<Night> series, RerunRequest wanted) {
-    var steps =
-        new NightSteps(
-            new NightSeries(cluster, night, series),
-            given,
-            cluster.clusterNames(),
-            cluster.icebergTables(),
-            wanted.order());
+    var record = new NightSeries(cluster, night, series);
+    ClusterNames names = cluster.clusterNames();
+    var steps = new NightSteps(record, given, names, cluster.icebergTables(), wanted.order());
+    if (given.absent() == AbsentJobs.UNDO) {
+      NightFiles corrected = new AbsentWork(steps).withCorrectionsOfRemovedWork(given);
+      steps = new NightSteps(record, corrected, names, cluster.icebergTables(), wanted.order());
+    }
     return NightPlan.of(steps, wanted, done, refusals, cluster, concurrency);
   }
 

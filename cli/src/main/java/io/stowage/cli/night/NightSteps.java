@@ -232,6 +232,10 @@ final class NightSteps {
     return absentStep(id).filter(matcher::isWithdrawn).isPresent();
   }
 
+  boolean isWithdrawnByCommand(NightMember absentStep) {
+    return absentStep.recorded.filter(matcher::isWithdrawnByCommand).isPresent();
+  }
+
   List<NightStep> withdrawnSteps() {
     return absent.values().stream().filter(matcher::isWithdrawn).toList();
   }
@@ -347,6 +351,12 @@ final class NightSteps {
             .flatMap(NightStep::result)
             .map(NightStep.StepResult::firstDoneAt)
             .orElse(unlessDone);
+    if (absentStep(other)
+        .filter(it -> it.plan().digest().startsWith(AbsentWork.UNDOING))
+        .isPresent()) {
+      // It has no place in the files, and the steps that followed it have run again with it.
+      return member.isDone() && member.doneAt() < written;
+    }
     // A correction has the place of what it corrects.
     Stream<NightStep.StepResult> corrected =
         forerunnersOf(member)

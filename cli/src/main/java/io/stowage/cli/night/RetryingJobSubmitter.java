@@ -8,6 +8,7 @@ import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.nightrecord.NightCall;
 import io.stowage.catalog.nightrecord.NightReply;
 import io.stowage.cli.client.CoordinatorConnector;
+import io.stowage.cli.client.CoordinatorWatchdog;
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.client.SqlQuoting;
 import io.stowage.coordinator.request.AlreadyCommittedException;
@@ -45,10 +46,12 @@ import org.postgresql.util.ServerErrorMessage;
  */
 public final class RetryingJobSubmitter implements AutoCloseable {
   private static final String NO_ROLE = "none";
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
   private static final long LONGEST_PAUSE_MILLIS = 5000;
   private static final Duration PAUSE_BETWEEN_QUESTIONS = Duration.ofSeconds(1);
 
   private final CoordinatorConnector coordinators;
+  private final CoordinatorWatchdog watchdog;
 
   /** How long the cluster may be out of reach, or full, before a job is given up. */
   private final Duration patience;
@@ -62,9 +65,16 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   /** Fails at once if the cluster is out of reach from the start. */
   public RetryingJobSubmitter(CoordinatorConnector coordinators, Duration patience)
       throws SQLException {
-    this.coordinators = coordinators;
+    this(coordinators, patience, LONGEST_SILENCE);
+  }
+
+  /** {@code silence} is how long a coordinator may take to show that it is alive. */
+  public RetryingJobSubmitter(
+      CoordinatorConnector coordinators, Duration patience, Duration silence) throws SQLException {
+    watchdog = new CoordinatorWatchdog(silence);
+    this.coordinators = coordinators.watchedBy(watchdog);
     this.patience = patience;
-    idle.add(coordinators.connect());
+    idle.add(this.coordinators.connect());
   }
 
   /** A login that does not inherit its roles may know of a night's tables only in those. */
@@ -366,6 +376,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
+    watchdog.close();
     for (Connection connection : idle) {
       connection.close();
     }

@@ -205,9 +205,11 @@ final class StepMatcher {
 
   /** Of a step that no job of the command is. */
   boolean isWithdrawn(NightStep step) {
-    return wasWithdrawn(step)
-        || absentJobs == AbsentJobs.UNDO
-        || (fileOf(step).isPresent() && !hasOtherParameters(step));
+    return wasWithdrawn(step) || isWithdrawnByCommand(step);
+  }
+
+  boolean isWithdrawnByCommand(NightStep step) {
+    return absentJobs == AbsentJobs.UNDO || (fileOf(step).isPresent() && !hasOtherParameters(step));
   }
 
   private boolean wasWithdrawn(NightStep step) {

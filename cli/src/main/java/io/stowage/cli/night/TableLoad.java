@@ -68,7 +68,10 @@ record TableLoad(StatementUse start, StatementUse end, boolean creates) {
               .filter(it -> !it.changeOf(object).isUnseen() || creation.equals(Optional.of(it)))
               .toList();
       boolean isLeft = !seen.isEmpty() && !seen.getLast().changeOf(object).leavesNothing();
-      if (end.isPresent() && !seen.isEmpty() && !(isLeft && continuesLoad(seen))) {
+      boolean isFirstLoad =
+          contents != Contents.LOADED
+              && seen.stream().anyMatch(it -> it.changeOf(object).startsAfresh());
+      if (end.isPresent() && !seen.isEmpty() && !(isLeft && (isFirstLoad || continuesLoad(seen)))) {
         break;
       }
       for (StatementUse change : file) {

@@ -8,10 +8,14 @@ import com.google.common.collect.ImmutableMultimap;
 import com.google.common.collect.Iterables;
 import com.google.common.graph.Traverser;
 import io.stowage.cli.night.JobDependencyGraph.JobWithDependencies;
+import io.stowage.model.error.StowageException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +110,7 @@ final class OrderOfFilesTest {
         "CREATE TABLE s.next AS TABLE raw; ALTER TABLE s.staging RENAME TO old; ALTER TABLE s.next RENAME TO staging",
         "TRUNCATE s.staging | INSERT INTO s.staging TABLE raw",
         "GRANT SELECT ON s.staging TO finance | " + STAGING,
+        "CREATE TABLE IF NOT EXISTS s.staging (k int) | " + STAGING,
         "DELETE FROM s.staging WHERE k < 0 | " + STAGING
       })
   void toEmptyAndRefillATableIsToReplaceIt(String files) {
@@ -237,6 +242,75 @@ final class OrderOfFilesTest {
             IntStream.range(0, 3000).mapToObj(number -> (2999 - number) + ".sql").toList());
     assertThat(steps.stream().mapToInt(step -> step.awaited().size()).sum())
         .isLessThan(5 * steps.size());
+  }
+
+  @Test
+  void aRandomNightIsRefusedOrLetsNoReaderMissAReplacementInSilence() {
+    List<String> forms =
+        List.of(
+            "CREATE OR REPLACE TABLE %s AS TABLE %s",
+            "CREATE OR REPLACE TABLE %s AS TABLE %s",
+            "TRUNCATE %1$s; INSERT INTO %1$s TABLE %2$s",
+            "BEGIN; CREATE OR REPLACE TABLE %s AS TABLE %s; INSERT INTO log VALUES (1); COMMIT",
+            "INSERT INTO %s TABLE %s",
+            "UPDATE %s SET k = (SELECT max(k) FROM %s)",
+            "CREATE TABLE IF NOT EXISTS %s (LIKE %s)",
+            "CREATE SCHEMA IF NOT EXISTS s; GRANT SELECT ON %s, %s TO finance",
+            "GRANT USAGE ON SCHEMA s TO finance; DROP TABLE IF EXISTS %s",
+            "COPY %s TO '/lake/%s.csv'; SELECT * FROM system.tables");
+    int turned = 0;
+    for (int seed = 0; seed < 1000; seed++) {
+      var random = new Random(seed);
+      String[] files = new String[2 + random.nextInt(4)];
+      Arrays.setAll(
+          files,
+          _ ->
+              random
+                  .ints(1 + random.nextInt(2), 0, forms.size())
+                  .mapToObj(
+                      it ->
+                          forms
+                              .get(it)
+                              .formatted("s.t" + random.nextInt(6), "s.t" + random.nextInt(6)))
+                  .collect(Collectors.joining(";\n")));
+      try {
+        turned += checkSequence(files) ? 1 : 0;
+      } catch (StowageException e) {
+        assertThat(e).hasMessageContaining("add --order given");
+      }
+    }
+    assertThat(turned).isGreaterThan(100);
+  }
+
+  /** Says whether any file waits. */
+  private static boolean checkSequence(String[] files) {
+    JobDependencyGraph graph = graph(FileOrder.DEPENDENCIES, files);
+    List<StatementUse> uses = graph.objects().statements();
+    String notices = String.join("\n", graph.turnedFiles());
+    for (StatementUse first : uses) {
+      for (StatementUse second : uses.subList(first.position(), uses.size())) {
+        boolean isTurned =
+            graph.inOrder().indexOf(second.job()) < graph.inOrder().indexOf(first.job());
+        boolean isOwnFile = first.file().equals(second.file());
+        for (String table : second.changes().keySet()) {
+          List<StatementUse> writers =
+              uses.stream().filter(it -> !it.changeOf(table).isUnseen()).toList();
+          boolean isFirstReplacement =
+              writers.equals(List.of(second)) && second.changeOf(table) == ObjectChange.MAKES;
+          if (!isOwnFile && first.rowsUsed().contains(table) && isFirstReplacement) {
+            assertThat(isTurned || notices.contains("before the later " + second.file()))
+                .as("%s", List.of(files))
+                .isTrue();
+          } else if (writers.containsAll(List.of(first, second)) && !table.equals("log")) {
+            boolean bothAppend =
+                first.changeOf(table) == ObjectChange.APPENDS
+                    && second.changeOf(table) == ObjectChange.APPENDS;
+            assertThat(isTurned && (isOwnFile || !bothAppend)).as("%s", List.of(files)).isFalse();
+          }
+        }
+      }
+    }
+    return notices.contains("waits");
   }
 
   private static void assertWaits(JobDependencyGraph graph, String later, String earlier) {

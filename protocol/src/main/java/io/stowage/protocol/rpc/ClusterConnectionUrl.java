@@ -48,7 +48,7 @@ public record ClusterConnectionUrl(URI uri) {
     return settings;
   }
 
-  private NodeAddress address() {
+  public NodeAddress address() {
     return new NodeAddress(uri.getHost(), uri.getPort() < 0 ? DEFAULT_PORT : uri.getPort());
   }
 }

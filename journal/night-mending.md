@@ -120,7 +120,7 @@ That night ran at 0.45 of the direct rate, and at 0.6 without the 17 s before it
   Next to try: keep each statement's names in the record under its digest, so that an unchanged one is not parsed, and send a job's settings, key and text in one round trip, where they take three.
 - **The code is longer than it was.** `cli.night` fell from 7,809 lines to 6,423, but the catalog has 3,023 more in its two packages, and about 800 elsewhere. A search for dead and doubled code found 20 lines.
 - Nothing is put back across another's RENAME, so such a correction is stale.
-- What a removed statement wrote stays, unless a new one writes the same table. That falls short of the invariant on purpose: a wrong `--param` or search path must not empty another table.
+- A removed statement is undone only on request. [What a step is](step-identity.md) has the reasons.
 - The steps of a batch run one after another, on one connection.
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.
 - A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again, as the command then asks.

@@ -19,3 +19,7 @@ These were reasoned, and not built.
 | Always let appends change places | A night that was recorded in the order given would be mended for nothing, and keys could collide in another job. |
 | Let any job after a failure be skipped | A file of independent queries would run one by one. |
 | Take a reader's own TRUNCATE and INSERT for a replacement, and turn it | That is also how yesterday's rows are kept for a comparison, so the night is refused until `--order` says which. |
+
+## What it costs
+The graph of 9,000 chained jobs took 1.1 s of one thread in 360 files, and 1.0 to 1.2 s with a file for each job, shuffled or in reverse. With an IF NOT EXISTS and a line for the log in each job's transaction, in reverse, it took 2.4 s.
+One file took 0.4 s, since nothing can wait there. These are single runs on a busy machine, and the former graph was not timed beside them.

@@ -85,7 +85,7 @@ final class EarlyReads {
     private final List<StatementUse> writers;
     private final Set<String> writingFiles;
     private final Map<List<?>, Optional<TableLoad>> loads = new HashMap<>();
-    private final Map<Integer, Boolean> needsOldRows = new HashMap<>();
+    private final Map<List<?>, Boolean> lineages = new HashMap<>();
     private TableLoad.Contents contents = TableLoad.Contents.OLD;
 
     TableReads(String object) {
@@ -127,7 +127,7 @@ final class EarlyReads {
             mayWait
                 ? loadFor(reader, next).filter(it -> usesRows || (it.creates() && isUntouched))
                 : Optional.empty();
-        if (load.isPresent() && !isMadeFromOldRows(load.get())) {
+        if (load.isPresent() && !needsOldTable(load.get(), !usesRows)) {
           await(reader, load.get());
         } else if (usesRows && load.isPresent()) {
           keep(reader, load.get().end(), "makes it from its old rows");
@@ -184,6 +184,7 @@ final class EarlyReads {
     private boolean mayBeNew(StatementUse create) {
       return create.changeOf(object) != ObjectChange.DECLARES
           || (create.position() == writers.getFirst().position()
+              && !(ObjectNames.isSchema(object) && existed.test(object))
               && !(order == FileOrder.UNSTATED && beginsByEditing() && existed.test(object)));
     }
 
@@ -197,9 +198,10 @@ final class EarlyReads {
           .anyMatch(it -> it == StatementEffect.EDITS || it == StatementEffect.REMOVES);
     }
 
-    private boolean isMadeFromOldRows(TableLoad load) {
-      return needsOldRows.computeIfAbsent(
-          load.end().position(), _ -> lineage.needsOldRows(object, load));
+    private boolean needsOldTable(TableLoad load, boolean withColumns) {
+      return lineages.computeIfAbsent(
+          List.of(load.end().position(), withColumns),
+          _ -> lineage.needsOldTable(object, load, withColumns));
     }
 
     private void await(StatementUse reader, TableLoad load) {

@@ -128,6 +128,7 @@ final class NightAccess {
                   target ->
                       ObjectChange.of(statement, target) != ObjectChange.MAKES
                           || changedLater.contains(target)
+                          || RowlessForms.createsEmpty(statement)
                           || (read.get(job).contains(target) && queries(job, target)));
       case CREATES, MAY_CREATE, KEEPS ->
           statement instanceof SqlStatement.ChangeSchema(String _, SchemaCommand command)

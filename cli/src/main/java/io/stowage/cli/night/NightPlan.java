@@ -36,6 +36,10 @@ record NightPlan(
   /** The time of a job that has never run. */
   private static final long USUAL_MILLIS = 1000;
 
+  private static final JobGraphRunner.Result UNMEANT =
+      new JobGraphRunner.Result(
+          JobGraphRunner.JobEndState.SKIPPED, "nothing runs until the stale jobs are settled");
+
   /**
    * @param isRecorded false if the command may not be meant for this night, which then stays as it
    *     is
@@ -194,7 +198,7 @@ record NightPlan(
                                         new JobGraphRunner.Result(
                                             JobGraphRunner.JobEndState.UNKNOWN,
                                             "the output of job %d may exist".formatted(it.job()))))
-                    .orElse(JobGraphRunner.SKIPPED));
+                    .orElse(listing.isRecorded ? JobGraphRunner.SKIPPED : UNMEANT));
   }
 
   String reasonOf(NightMember step) {

@@ -1,14 +1,9 @@
 package io.stowage.cli.night;
 
-import com.google.common.collect.Iterables;
 import io.stowage.model.schema.SchemaCommand;
 import io.stowage.model.schema.WriteExtent;
-import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementExtents;
-import io.stowage.sql.syntax.RowChangeSyntax;
-import java.util.List;
 
 /** What a statement does to one of the objects that it changes, as a reader of its rows sees it. */
 enum ObjectChange {
@@ -52,7 +47,7 @@ enum ObjectChange {
     if (StatementEffect.drops(statement)) {
       return REMOVES;
     }
-    if (extent == WriteExtent.ALL_ROWS || deletesWhateverTheRow(statement)) {
+    if (extent == WriteExtent.ALL_ROWS || RowlessForms.deletesAll(statement)) {
       return EMPTIES;
     }
     if (extent == WriteExtent.NONE) {
@@ -64,25 +59,6 @@ enum ObjectChange {
     return extent == WriteExtent.APPEND
         ? APPENDS
         : StatementEffect.addsRows(statement) ? MERGES : EDITS;
-  }
-
-  /** As with {@code WHERE true} or {@code WHERE 1 = 1}. */
-  private static boolean deletesWhateverTheRow(SqlStatement statement) {
-    if (!(statement instanceof SqlStatement.ChangeRows change)
-        || change.syntax().verb() != RowChangeSyntax.Verb.DELETE
-        || StatementEffect.hasWord(statement, "using")) {
-      return false;
-    }
-    List<String> condition =
-        TokenCursor.of(statement.text())
-            .all()
-            .dropWhile(token -> !token.is("where"))
-            .skip(1)
-            .filter(token -> token.kind() != SqlToken.Kind.END)
-            .map(token -> token.kind() == SqlToken.Kind.QUOTED_NAME ? "" : token.value())
-            .toList();
-    return Iterables.elementsEqual(condition, List.of("true"))
-        || Iterables.elementsEqual(condition, List.of("1", "=", "1"));
   }
 
   /** Whether none of the rows that the name had is left. */

@@ -42,7 +42,7 @@ final class RowLineage {
     this.files = files;
     for (StatementUse statement : statements) {
       statement.changes().keySet().forEach(object -> writers.put(object, statement));
-      inputsOf(statement).forEach(object -> readers.put(object, statement));
+      inputsOf(statement, true).forEach(object -> readers.put(object, statement));
     }
     byFile = Multimaps.index(statements, StatementUse::file);
     byJob = Multimaps.index(statements, StatementUse::job);
@@ -60,20 +60,24 @@ final class RowLineage {
     return readers.get(object);
   }
 
-  /** Whether the rows that a load leaves depend on those that the table had before it. */
-  boolean needsOldRows(String object, TableLoad load) {
+  /** Whether what a load leaves depends on the rows that the table had, or else on its columns. */
+  boolean needsOldTable(String object, TableLoad load, boolean withColumns) {
     int first = readers.get(object).getFirst().position();
     int last = load.start().position() - (load.start().changeOf(object).addsRows() ? 1 : 0);
     return Iterables.any(
-        Traverser.<Version>forGraph(it -> it.writer > first ? sourcesOf(it) : List.of())
+        Traverser.<Version>forGraph(
+                it -> it.writer > first ? sourcesOf(it, withColumns) : List.of())
             .breadthFirst(new Version(load.end().position(), object)),
-        it -> it.writer <= last && statements.get(it.writer).isMadeFrom(object));
+        it ->
+            it.writer <= last
+                && statements.get(it.writer).inputs(withColumns).anyMatch(object::equals));
   }
 
-  private List<Version> sourcesOf(Version version) {
+  private List<Version> sourcesOf(Version version, boolean withColumns) {
     StatementUse writer = statements.get(version.writer);
     List<Version> sources = new ArrayList<>();
-    inputsOf(writer).forEach(input -> versionBefore(writer, input).ifPresent(sources::add));
+    inputsOf(writer, withColumns)
+        .forEach(input -> versionBefore(writer, input).ifPresent(sources::add));
     if (!writer.changeOf(version.object).startsAfresh()) {
       versionBefore(writer, version.object).ifPresent(sources::add);
     }
@@ -109,16 +113,16 @@ final class RowLineage {
       if (statement.writesOutside()
           || statement.fills().isPresent()
           || use.changes().keySet().stream().anyMatch(savers::containsKey)) {
-        inputsOf(use).forEach(input -> savers.putIfAbsent(input, use.position()));
+        inputsOf(use, false).forEach(input -> savers.putIfAbsent(input, use.position()));
       }
     }
     return savers;
   }
 
   /** A bare name may mean a temporary table. */
-  private Set<String> inputsOf(StatementUse statement) {
-    return Stream.concat(statement.queried().stream(), statement.rowsUsed().stream())
-        .filter(statement::isMadeFrom)
+  private Set<String> inputsOf(StatementUse statement, boolean withColumns) {
+    return statement
+        .inputs(withColumns)
         .flatMap(name -> Stream.of(name, temporaryNamesakeOf(name)))
         .filter(name -> !ObjectNames.isTemporary(name) || writers.containsKey(name))
         .collect(Collectors.toSet());

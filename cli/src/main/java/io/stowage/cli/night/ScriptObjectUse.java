@@ -114,18 +114,29 @@ final class ScriptObjectUse {
                 changes(it).forEach(name -> changes.putIfAbsent(name, ObjectChange.of(it, name))));
         Set<String> rowsUsed = throughViews(all.stream().flatMap(this::rowsUsed));
         rowsUsed.removeIf(name -> changes.get(name) == ObjectChange.EMPTIES);
+        if (RowlessForms.createsEmpty(all.getFirst())) {
+          rowsUsed.clear();
+          changes.replaceAll((_, it) -> it == ObjectChange.MAKES ? ObjectChange.CREATES_EMPTY : it);
+        }
         uses.add(
             new StatementUse(
                 uses.size(),
                 job,
                 night.get(job).file(),
                 all.getFirst(),
-                throughViews(all.stream().flatMap(this::reads)),
-                rowsUsed,
+                withSchemas(throughViews(all.stream().flatMap(this::reads))),
+                withSchemas(rowsUsed),
                 changes));
       }
     }
     return uses;
+  }
+
+  /** To replace a schema is to replace its tables. */
+  private static Set<String> withSchemas(Set<String> names) {
+    Set<String> all = new TreeSet<>(names);
+    names.forEach(name -> ObjectNames.requiredSchema(name).ifPresent(all::add));
+    return all;
   }
 
   /** A bare {@code pg_class} may have been given a schema of the search path. */

@@ -3,6 +3,7 @@ package io.stowage.cli.night;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The objects that one statement of a night may use.
@@ -31,8 +32,9 @@ record StatementUse(
     return queried.contains(object) && !changes.containsKey(object);
   }
 
-  /** Whether what it leaves depends on an object's rows or columns. */
-  boolean isMadeFrom(String object) {
-    return rowsUsed.contains(object) || onlyReads(object);
+  /** What goes into the objects that it leaves: rows, and if asked for also mere columns. */
+  Stream<String> inputs(boolean withColumns) {
+    return Stream.concat(
+        rowsUsed.stream(), queried.stream().filter(it -> withColumns && onlyReads(it)));
   }
 }

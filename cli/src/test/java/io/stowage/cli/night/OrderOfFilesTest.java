@@ -26,6 +26,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class OrderOfFilesTest {
   private static final String REPORT = "CREATE OR REPLACE TABLE s.report AS TABLE s.staging";
   private static final String STAGING = "CREATE OR REPLACE TABLE s.staging AS TABLE raw";
+  private static final String SWAP =
+      "INSERT INTO s.next TABLE raw; ALTER TABLE s.staging RENAME TO old; ALTER TABLE s.next RENAME TO staging";
 
   @ParameterizedTest
   @ValueSource(
@@ -108,6 +110,14 @@ final class OrderOfFilesTest {
         "INSERT INTO archive TABLE s.staging; TRUNCATE s.staging; INSERT INTO s.staging TABLE raw",
         "TRUNCATE s.staging; INSERT INTO s.staging TABLE raw; DELETE FROM s.staging WHERE k < 0",
         "CREATE TABLE s.next AS TABLE raw; ALTER TABLE s.staging RENAME TO old; ALTER TABLE s.next RENAME TO staging",
+        "CREATE TABLE s.next (LIKE s.staging); " + SWAP,
+        "CREATE TABLE s.next AS TABLE s.staging WITH NO DATA; " + SWAP,
+        "CREATE TABLE s.next AS SELECT * FROM s.staging LIMIT 0; " + SWAP,
+        "CREATE TABLE s.next AS SELECT * FROM s.staging WHERE 1 = 0; " + SWAP,
+        "CREATE TABLE s.next (LIKE s.staging) | INSERT INTO s.next TABLE raw; CREATE OR REPLACE TABLE s.staging AS TABLE s.next",
+        "CREATE TEMP TABLE x (LIKE s.staging); INSERT INTO x TABLE raw; DELETE FROM s.staging; INSERT INTO s.staging TABLE x",
+        "CREATE SCHEMA s; CREATE TABLE s.staging AS TABLE raw",
+        "CREATE TABLE next.staging AS TABLE raw; ALTER SCHEMA s RENAME TO old; ALTER SCHEMA next RENAME TO s",
         "TRUNCATE s.staging | INSERT INTO s.staging TABLE raw",
         "GRANT SELECT ON s.staging TO finance | " + STAGING,
         "CREATE TABLE IF NOT EXISTS s.staging (k int) | " + STAGING,
@@ -143,6 +153,7 @@ final class OrderOfFilesTest {
           INSERT INTO archive TABLE t | TRUNCATE t; INSERT INTO t TABLE raw
           MERGE INTO archive a USING t ON a.k = t.k WHEN MATCHED THEN DELETE | DELETE FROM t; INSERT INTO t TABLE raw
           CREATE TABLE report AS TABLE t | DROP TABLE t; CREATE TABLE t AS TABLE raw
+          CREATE TABLE report AS TABLE s.t | DROP SCHEMA s CASCADE; CREATE SCHEMA s; CREATE TABLE s.t AS TABLE raw
           """)
   void aReloadAfterWhatMaySaveTheOldRowsNeedsAStatedOrder(String reader, String load) {
     assertThatThrownBy(() -> graph(FileOrder.UNSTATED, reader, load))
@@ -193,6 +204,7 @@ final class OrderOfFilesTest {
         "DROP TABLE sales",
         "ALTER TABLE sales DROP COLUMN k",
         "CREATE OR REPLACE TABLE sales (k int)",
+        "CREATE OR REPLACE TABLE sales AS TABLE base WITH NO DATA",
         "CREATE OR REPLACE TABLE sales AS SELECT * FROM sales WHERE day <> 1",
         "CREATE OR REPLACE TABLE sales AS TABLE base; INSERT INTO sales TABLE delivery"
       })

@@ -42,8 +42,11 @@ These other ways were reasoned, and not built.
 **Wrong guess: only the versions before a replayed edit are needed.** If Tuesday replaces the table, the mend publishes nothing under that name, but Tuesday's job may have read Monday's version. Three older tests showed that.
 The history then gets the interim version, and the present one again after it.
 
+**Wrong guess: a step's first clock is always the right one.** Within an hour, a tester showed that [clocks then fall](bugs/night-mend-runs-clock-backwards.md) along a night, and that [a watermark](bugs/night-watermark-loads-late-rows-twice.md) needs the present.
+Giving the present to all that runs on newer inputs would bring back the DELETE that removes what it had kept. Making every reader of the clock stale would stop each load with a time stamp. So `StepClocks` keeps the order, and only `Watermarks` get the present.
+
 `ReplayedNightsFuzzTest` runs single nights of a series again in any order, while they share a delivery table or file, others append, and history ends. Of 186 such runs on 30 seeds, 131 were mended and 55 were stale, and none left a wrong row.
-One of the stale ones had no need to be: the branch's copy had a stranger's later rows in another subpartition, so it was not kept. Those are now taken out of the interim version.
+One of the stale ones had no need to be: the branch's copy had a stranger's later rows in another subpartition, so it was not kept. Those are now taken out of the interim version. Of 494 runs on 80 seeds after that, 153 were stale, and none named a lost version unless that history had been ended.
 
 ## Options
 These were reasoned, and not built.
@@ -125,5 +128,5 @@ That night ran at 0.45 of the direct rate, and at 0.6 without the 17 s before it
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.
 - A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again, as the command then asks.
 - The seed gives a row the same random values only while it has the same row id, so not once its table has been compacted or mended.
-- No interim version is kept if the columns change after it, or if the mend adds rows to a subpartition that others have since written and that it has not put back. A mend of the next night may then be stale.
+- No interim version is kept of a table that the mend then drops, as [nights that swap names](../scripts/bugs/night-next-night-stale-after-mend-of-swap.py) do. Entering it would change what UNDROP brings back. Nor is one kept if the columns change after it, or if the mend adds rows to a subpartition that others have since written and that it has not put back. A mend of the next night may then be stale.
 - A REPLACE SUBPARTITION that is replayed on a branch reports no count of rows.

@@ -137,6 +137,34 @@ final class NightEvidenceTest {
     assertThat(rows()).containsExactly("1", "3");
   }
 
+  @Test
+  void butNotByStepsThatReadTheClock() throws Exception {
+    nights.execute(
+        """
+        CREATE TABLE s (k int, at timestamptz DEFAULT now()) UNPARTITIONED SUBPARTITIONED BY (k);
+        INSERT INTO s VALUES (1)""");
+    String text = "INSERT INTO t SELECT k FROM s WHERE at <= now(); DELETE FROM s WHERE k > 0";
+    nights.run(1, text).succeeded();
+    nights.execute("INSERT INTO s VALUES (2)");
+
+    assertStale(nights.run(1, text), "has edited s");
+    assertThat(nights.column("SELECT k FROM s UNION ALL TABLE t")).containsExactly("1", "2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "UNPARTITIONED SUBPARTITIONED BY (day)"})
+  void norInATableThatTheNightFills(String layout) throws Exception {
+    nights.execute(
+        "CREATE TABLE s (k int, day int) %s; INSERT INTO s VALUES (0, 0)".formatted(layout));
+    String text =
+        "DELETE FROM s WHERE day = 1; INSERT INTO s VALUES (1, 1); CREATE OR REPLACE TABLE total AS SELECT sum(k) FROM s";
+    nights.run(1, text).succeeded();
+    nights.execute("INSERT INTO s VALUES (77, 1)");
+
+    nights.run(1, text).succeeded();
+    assertThat(nights.column("SELECT k FROM s")).containsExactly("0", "1", "77");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", " UNION ALL TABLE lake.clean.orders"})
   void anIcebergSourceIsWatchedBesideItsNamesake(String more) throws Exception {

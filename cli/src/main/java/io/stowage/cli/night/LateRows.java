@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
  * as recorded   INSERT INTO out SELECT FROM t   DELETE FROM t   late rows
  * as wanted     late rows   INSERT INTO out SELECT FROM t   DELETE FROM t
  * </pre>
+ *
+ * Steps that read the clock may disagree on rows that are newer than it, so those are stale.
  */
 record LateRows(WantedTimeline timeline, MendDecisions decisions) {
   /**
@@ -40,6 +42,9 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
     }
     int edit = timeline.pointOf(editor.get());
     int start = timeline.pointOf(users.getFirst());
+    boolean isReadFirst = readers.stream().anyMatch(it -> timeline.pointOf(it) <= edit);
+    boolean mayMove =
+        !isFilledByNight() && !(isReadFirst && users.stream().anyMatch(Watermarks::readsClock));
     for (int point = edit + 1; point < timeline.slots.size(); point++) {
       Optional<NameWrite> write =
           timeline
@@ -49,7 +54,7 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
               .filter(timeline::isOfOutsider)
               .filter(LateRows::onlyChangesRows);
       Optional<NightMember> reader = readerOf(point, readers).filter(_ -> write.isPresent());
-      if (reader.isPresent() && commutesBack(point, start)) {
+      if (reader.isPresent() && mayMove && commutesBack(point, start)) {
         return decisions.lateRows.add(
             new MendDecisions.Position(timeline.name, write.orElseThrow().at()));
       }
@@ -108,6 +113,13 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
         .othersWritesSince(doneAt, point, end)
         .filter(LateRows::onlyChangesRows)
         .anyMatch(it -> !TouchedUnits.overlap(written, it.units().all()));
+  }
+
+  /** Then the table is no source, and the night's DELETE only makes room for its own rows. */
+  private boolean isFilledByNight() {
+    return timeline.users.stream()
+        .flatMap(step -> step.changesOf(timeline.name).stream())
+        .anyMatch(StatementEffect::addsRows);
   }
 
   private boolean edits(NightMember step) {

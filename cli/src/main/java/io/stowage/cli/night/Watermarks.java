@@ -115,6 +115,10 @@ record Watermarks(
         .anyMatch(it -> columns.size() == 1 || named.contains(it.name));
   }
 
+  static boolean readsClock(NightMember step) {
+    return step.job().statements().stream().anyMatch(it -> readsClock(it.text()));
+  }
+
   private static boolean readsClock(String text) {
     return TokenCursor.of(text).all().anyMatch(token -> CLOCKS.stream().anyMatch(token::is));
   }

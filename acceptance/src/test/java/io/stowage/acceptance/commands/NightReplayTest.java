@@ -271,6 +271,22 @@ final class NightReplayTest {
     assertThat(nights.column("SELECT closed FROM dim")).containsExactly("0", "10", "20", "30");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE balance SET total = total + ${DAY} * factor; GRANT SELECT ON balance TO PUBLIC",
+        "UPDATE balance SET total = total + ${DAY} * factor; COMMENT ON TABLE balance IS '${DAY}'",
+        "DROP TABLE IF EXISTS former; ALTER TABLE balance RENAME TO former; CREATE TABLE balance AS SELECT total + ${DAY} * factor AS total FROM former"
+      })
+  void andAfterAGrantACommentOrARename(String text) throws Exception {
+    for (String factor : List.of("1", "10")) {
+      for (int day : List.of(1, 2)) {
+        nights.run(day, text.replace("factor", factor)).succeeded();
+      }
+    }
+    assertThat(total()).isEqualTo(30);
+  }
+
   @Test
   void anExpiredVersionIsNotMadeAnewByEarlierNights() throws Exception {
     nights.execute("CREATE TABLE prices AS SELECT 1 AS price; CREATE TABLE sales (k int)");

@@ -48,4 +48,4 @@ and at most 15 s. A small job still gives up at once. That was not enough, and r
 
 ## Still open
 - Until the verdict arrives, requests to the silent peer keep their share of the window.
-- Spares are not chosen by rack. One of them is half the cluster away, since on 130 machines a rack's cut took both members and both neighbouring spares of one writer, whose tasks then ran again.
+- Spares are chosen by rack only [where racks are named](slow-disks.md). One of them is half the cluster away, since on 130 machines a rack's cut took both members and both neighbouring spares of one writer, whose tasks then ran again.

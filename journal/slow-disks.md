@@ -48,6 +48,9 @@ Copies are `replica_bytes` over the tables' bytes, so 2 means that none was need
 | The next 20 s | 0.4; 7.1 s | 28; 0.21 s; 2.083 |
 | Then 32 clients | No job ended in 35 s | 57; 0.85 s; 2.083 |
 
+Only the older build had its trained caches, which explains the third row. Side by side and both without them, three healthy phases gave 25.4, 26.7 and 23.3 jobs a second before, and 25.0, 25.4 and 25.5 now.
+That includes [the commit's wait for its holders](bugs/store-commit-counts-vanished-holder.md).
+
 No healthy worker was called slow. Jobs no longer waited, so admission needed no change for this fault.
 
 ## Still open

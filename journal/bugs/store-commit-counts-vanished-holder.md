@@ -11,4 +11,4 @@
 **Test.** The script of this name, and the first three tests of `OutputCommitterTest`.
 
 **Cost.** A commit waits for the second-quickest holder of each file again. [On 200 machines](../publish.md#the-call-to-the-holders) the whole commit with that wait was at most 13% of a small or medium job.
-It was not measured again at that size.
+It was not measured again at that size. [Twelve workers on one busy machine](../slow-disks.md#measured) showed no difference.

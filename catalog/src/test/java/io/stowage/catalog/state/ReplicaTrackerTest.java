@@ -411,6 +411,19 @@ class ReplicaTrackerTest {
   }
 
   @Test
+  void aDeletionVectorThatOnlyTheHistoryKeepsFollowsItsFile() {
+    FileId file = s.write("t", w(0), w(1), w(2));
+    FileId past = s.deleteRow("t", w(0), w(1), w(2));
+    s.deleteRow("t", w(0), w(1), w(2));
+    IntStream.of(0, 1).forEach(i -> catalog.call(new MembershipCatalogCommand.Drain(w(i), true)));
+
+    IntStream.range(0, 5).forEach(_ -> repair());
+
+    assertThat(catalog.call(new CatalogQuery.FindHolders(List.of(file, past))))
+        .allSatisfy(holders -> assertThat(holders).containsExactlyInAnyOrder(w(2), w(3), w(4)));
+  }
+
+  @Test
   void aWorkerThatIsLostForGoodKeepsNoDeletionVectorOnADrainedOne() {
     s.write("t", w(0), w(1), w(2));
     s.deleteRow("t", w(0), w(1), w(2));

@@ -37,7 +37,12 @@ A snapshot fixes rows. Names, partitions and files come from the newest catalog,
 | Each reader compares its own locks with the holder's, and with the snapshot's catalog | **Chosen** (`PostgresMomentCheck`). The check is a condition of the COPY itself, so no name is resolved twice, and it runs again at the end. |
 
 A plain table's reader leaves out partitions that came later, by `tableoid`, so that a source which attaches one every hour can still be loaded.
+That was first `tableoid IN (subquery)`, which PostgreSQL builds anew for each partition: with 1,000 of them a load took 1.8 s in place of 0.5. One array of the unwanted ones takes 0.75 s.
+A plain table of 3 million rows loads as quickly as before, in 2.1 to 2.3 s against 2.3 to 2.8 s on a loaded host.
 The holder was REPEATABLE READ, in which only LOCK comes before the snapshot. Now it is READ COMMITTED and takes its locks by reading no rows, which reaches materialized views and needs only grants on columns.
+
+500 loads of a partitioned table, a view and a view with a function ran while the source was truncated, attached to, refreshed, swapped, vacuumed and restarted, holders were ended and workers were killed.
+449 equalled one moment, and 51 failed with 55000 or 58030 and published nothing. A slightly earlier build had no wrong load in 100 through PgBouncer's transaction mode, nor in 100 from a standby.
 
 pgJDBC always sends the JVM's time zone, which hides the source's. The catalogs show a database's and a user's, but the server's only to a superuser, and `log_timezone` is a guess.
 So the coordinator's connections take that parameter out of the startup message (`ZonelessStartupSockets`), and the readers are told what the source answered.

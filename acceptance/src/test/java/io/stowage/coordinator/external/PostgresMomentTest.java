@@ -311,6 +311,27 @@ final class PostgresMomentTest {
   }
 
   @Test
+  void everyKindOfRelationPassesTheCheck() throws SQLException {
+    there(
+        """
+        CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+        CREATE FOREIGN TABLE live.far (day int) SERVER files OPTIONS (program 'echo 1');
+        CREATE MATERIALIZED VIEW live."a.b ""?{d}'%s" AS TABLE live.scans;
+        CREATE TABLE live.guarded AS VALUES (1), (2); ALTER TABLE live.guarded ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON live.guarded USING (column1 IN (TABLE live.days));
+        GRANT SELECT ON ALL TABLES IN SCHEMA live TO reader""");
+    snapshot = snapshotAs("reader", "secret");
+    for (PostgresExternalTable table :
+        List.of("live.far", "live.\"a.b \"\"?{d}'%s\"", "live.guarded").stream()
+            .map(name -> plan(name, Map.of()))
+            .toList()) {
+      assertThat(new Load(table).rows()).containsExactly("1");
+    }
+    assertThat(load("pg_tables").rows()).contains("live");
+    assertThat(load("pg_namespace").rows()).isNotEmpty();
+  }
+
+  @Test
   void grantsOnColumnsAreEnough() throws SQLException {
     there(
         "CREATE TABLE live.wide AS SELECT i, repeat('x', 1000) AS secret FROM generate_series(1, 10000) i; GRANT SELECT (i) ON live.wide TO reader");

@@ -55,7 +55,8 @@ record TableUnits(CatalogObjects objects) {
     return write -> {
       TouchedUnits units = write.units();
       if (units.scheme() == scheme
-          || (units.scheme() == spelling && declaredAt < write.author().doneAt())) {
+          || (units.scheme() == spelling
+              && declaredAt < Math.min(write.at(), write.author().doneAt()))) {
         return write.with(new TouchedUnits(scheme, units.added(), units.edited(), units.fresh()));
       }
       // The subpartition that it has replaced is none of the present ones.

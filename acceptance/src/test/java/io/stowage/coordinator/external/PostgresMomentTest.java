@@ -185,6 +185,16 @@ final class PostgresMomentTest {
   }
 
   @Test
+  void aTableThatTakesTheNameBeforeTheSnapshotIsRead() throws SQLException {
+    PostgresExternalTable table = plan("live.scans", Map.of());
+    there("ALTER SCHEMA live RENAME TO former; ALTER SCHEMA next RENAME TO live");
+    Load load = new Load(table);
+    assertThat(load.rows()).containsExactly("3");
+    there("ALTER SCHEMA live RENAME TO next");
+    load.failsFor("does not exist");
+  }
+
+  @Test
   void harmlessChangesFailNothing() throws SQLException {
     there("BEGIN; TRUNCATE live.scans; ROLLBACK");
     Load table = load("live.scans");
@@ -298,6 +308,27 @@ final class PostgresMomentTest {
       assertThat(new Load(table).rows()).as("%s", cast).containsExactly(cast.getLast());
       snapshot.release();
     }
+  }
+
+  @Test
+  void everyKindOfRelationPassesTheCheck() throws SQLException {
+    there(
+        """
+        CREATE EXTENSION file_fdw; CREATE SERVER files FOREIGN DATA WRAPPER file_fdw;
+        CREATE FOREIGN TABLE live.far (day int) SERVER files OPTIONS (program 'echo 1');
+        CREATE MATERIALIZED VIEW live."a.b ""?{d}'%s" AS TABLE live.scans;
+        CREATE TABLE live.guarded AS VALUES (1), (2); ALTER TABLE live.guarded ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON live.guarded USING (column1 IN (TABLE live.days));
+        GRANT SELECT ON ALL TABLES IN SCHEMA live TO reader""");
+    snapshot = snapshotAs("reader", "secret");
+    for (PostgresExternalTable table :
+        List.of("live.far", "live.\"a.b \"\"?{d}'%s\"", "live.guarded").stream()
+            .map(name -> plan(name, Map.of()))
+            .toList()) {
+      assertThat(new Load(table).rows()).containsExactly("1");
+    }
+    assertThat(load("pg_tables").rows()).contains("live");
+    assertThat(load("pg_namespace").rows()).isNotEmpty();
   }
 
   @Test

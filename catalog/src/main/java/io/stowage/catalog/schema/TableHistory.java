@@ -299,13 +299,24 @@ public final class TableHistory {
   public void settle(long job, CatalogTime now) {
     while (!changing.isEmpty()) {
       var table = changing.pollFirstEntry();
-      pending.noteChanged(table.getKey());
-      settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
-      table.getValue().ifPresent(former -> former.unpin.run());
+      try {
+        pending.noteChanged(table.getKey());
+        settle(table.getKey(), table.getValue().map(FormerState::table), job, now);
+      } finally {
+        table.getValue().ifPresent(former -> former.unpin.run());
+      }
       date(StorageKeys.of(0, table.getKey()));
     }
     purged.forEach(retention::purge);
     purged.forEach(pending::noteChanged);
+    endCommand();
+  }
+
+  /** Forgets whatever the present command has left unsettled. */
+  public void endCommand() {
+    while (!changing.isEmpty()) {
+      changing.pollFirstEntry().getValue().ifPresent(former -> former.unpin.run());
+    }
     purged.clear();
     committedDrops.clear();
     committed = Optional.empty();
@@ -447,12 +458,12 @@ public final class TableHistory {
           new TableState(
               interim.version(), after.goals(), after.attributes(), after.keeperOfBounds());
       long lastSerial = index.total(HistoryIndex.Total.LAST_SERIAL);
-      record(id, previous, Optional.of(next), after.attributes(), interim.job(), now);
+      record(id, previous, Optional.of(next), after.attributes(), 0, now);
       index
           .newestFirst(id)
           .findFirst()
           .filter(it -> it.serial() > lastSerial)
-          .ifPresent(index::markInterim);
+          .ifPresent(entry -> index.markInterim(entry, interim.state()));
       previous = Optional.of(next);
     }
     record(id, previous, Optional.of(after), after.attributes(), lastJob, now);

@@ -9,7 +9,7 @@ A wrong guess one way deleted a day, and the other way it appended twice. Ten re
 - **A step that the command lacks is withdrawn** if the command names its file by the same path and with the same parameters, or says `--absent undo`. Only a withdrawn step is undone. The record keeps that state.
 - **Any other is left out.** If a new step would write or read its work, the whole night is stale (`AbsentWork`). No step is then listed, so the mistaken command leaves nothing that a later one could take for evidence.
   A file may still be corrected by itself where it only reads another, if one command has had both.
-- **A done step keeps the parameters for which it ran,** and does not run again for others (`RepeatGuard`). Otherwise `INSERT INTO sales TABLE delivery` would replace the first day by the second.
+- **A done step keeps the parameters for which it ran,** and does not run again for others, or from another file (`RepeatGuard`). Otherwise `INSERT INTO sales TABLE delivery` would replace the first day by the second.
 
 ## Options
 These were reasoned, and not built.

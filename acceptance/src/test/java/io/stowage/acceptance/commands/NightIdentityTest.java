@@ -78,6 +78,18 @@ final class NightIdentityTest {
   }
 
   @Test
+  void norIsOneWithTheSameWordsAndAnotherDelivery() throws Exception {
+    run(file("east.sql", "INSERT INTO t TABLE source")).succeeded();
+    cluster.execute("UPDATE source SET k = 2");
+    Path west = file("west.sql", "INSERT INTO t TABLE source");
+
+    assertStale(run(west), "east.sql, which this command leaves out");
+    assertRows("t", 1);
+    run(west, UNDO).succeeded();
+    assertRows("t", 2);
+  }
+
+  @Test
   void aFileThatSharesNothingRunsBesideTheFirst() throws Exception {
     run(file("east.sql", "INSERT INTO t VALUES (1)")).succeeded();
 

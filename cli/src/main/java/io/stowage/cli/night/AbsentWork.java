@@ -110,10 +110,7 @@ final class AbsentWork {
   /** The new steps that may or may not correct one that is left out. While any does, none runs. */
   Map<NightMember, String> doubts() {
     Map<NightMember, String> doubts = new LinkedHashMap<>();
-
-    List<Remnant> leftOut = remnants.stream().filter(it -> needsAnswer(it.step)).toList();
-
-    for (Remnant remnant : leftOut) {
+    for (Remnant remnant : Iterables.filter(remnants, it -> needsAnswer(it.step))) {
       for (String name : namesOf(remnant)) {
         users.get(name).stream()
             .filter(user -> isInDoubt(user, remnant.step, changesRows(user, name)))

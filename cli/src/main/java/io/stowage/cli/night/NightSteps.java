@@ -282,6 +282,13 @@ final class NightSteps {
         .anyMatch(it -> matcher.fileOf(it).isEmpty() || matcher.hasOtherParameters(it));
   }
 
+  /** The file from which a step has run, unless the command names or corrects that. */
+  Optional<String> leftOutFileOf(NightMember step) {
+    return step.recorded
+        .filter(it -> absentJobs != AbsentJobs.UNDO && matcher.fileOf(it).isEmpty())
+        .map(it -> it.plan().file());
+  }
+
   /** The end of a sentence, if the command's parameters may not be those of a recorded step. */
   Optional<String> otherParametersOf(NightMember step) {
     return step.recorded

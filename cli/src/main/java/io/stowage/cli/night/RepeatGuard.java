@@ -8,10 +8,13 @@ import java.util.stream.Stream;
 
 /** Tells why running a step would not repeat or correct what the night has done. */
 record RepeatGuard(NightSteps steps) {
-  /** It would take the place of its own work for other parameters. Then no step runs. */
+  /** It would take the place of its work for another file or other parameters. Then none runs. */
   Optional<String> doubtOn(NightMember step) {
     return steps
         .otherParametersOf(step)
+        .or(
+            () ->
+                steps.leftOutFileOf(step).map("from %s, which this command leaves out"::formatted))
         .filter(_ -> step.isDone())
         .map(
             "it would run again, but the night has run it %s. If this command corrects that, add --absent undo, which takes back what the job wrote. If not, give the night another name"

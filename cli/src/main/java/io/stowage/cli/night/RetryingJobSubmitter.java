@@ -1,9 +1,7 @@
 package io.stowage.cli.night;
 
-import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.codec.NightCallCodec;
-import io.stowage.catalog.job.JobReceipt;
 import io.stowage.catalog.job.ReceiptRequest;
 import io.stowage.catalog.nightrecord.NightCall;
 import io.stowage.catalog.nightrecord.NightReply;
@@ -28,7 +26,6 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +33,6 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.BinaryOperator;
 import org.postgresql.PGConnection;
 import org.postgresql.util.ServerErrorMessage;
 
@@ -45,7 +41,7 @@ import org.postgresql.util.ServerErrorMessage;
  * until each has an outcome.
  */
 public final class RetryingJobSubmitter implements AutoCloseable {
-  private static final String NO_ROLE = "none";
+
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(20);
   private static final long LONGEST_PAUSE_MILLIS = 5000;
   private static final Duration PAUSE_BETWEEN_QUESTIONS = Duration.ofSeconds(1);
@@ -60,7 +56,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
 
   private final List<String> defaults = new ArrayList<>();
-  private List<String> roles = List.of();
+  private NightRoles roles = new NightRoles(this, List.of());
 
   /** Fails at once if the cluster is out of reach from the start. */
   public RetryingJobSubmitter(CoordinatorConnector coordinators, Duration patience)
@@ -77,48 +73,27 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     idle.add(this.coordinators.connect());
   }
 
-  /** A login that does not inherit its roles may know of a night's tables only in those. */
+  /** The questions of a night are asked in these roles too. */
   void askAlsoAs(List<String> wanted) {
-    roles =
-        wanted.stream()
-            .filter(
-                role ->
-                    ask(
-                        connection -> {
-                          try {
-                            actAs(connection, role);
-                            return true;
-                          } catch (SQLException e) {
-                            if (SqlErrorClassifier.isWorthRetrying(e)) {
-                              throw e;
-                            }
-                            // The jobs that set it fail with the same error.
-                            return false;
-                          }
-                        }))
-            .toList();
+    roles = NightRoles.among(wanted, this);
   }
 
-  private static void actAs(Connection connection, String role) throws SQLException {
+  ClusterNames clusterNames() {
+    return roles.clusterNames();
+  }
+
+  static void actAs(Connection connection, String role) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute("RESET ALL; SET role = " + SqlQuoting.literal(role));
     }
   }
 
-  private <T> T askAs(String role, Question<T> question) {
+  <T> T askAs(String role, Question<T> question) {
     return ask(
         connection -> {
           actAs(connection, role);
           return question.askOn(connection);
         });
-  }
-
-  ClusterNames clusterNames() {
-    ClusterNames names = askAs(NO_ROLE, ClusterNames::readOn);
-    for (String role : roles) {
-      names = names.with(askAs(role, ClusterNames::readOn));
-    }
-    return names;
   }
 
   IcebergIdentityLookup icebergTables() {
@@ -137,16 +112,8 @@ public final class RetryingJobSubmitter implements AutoCloseable {
 
   /** A run begins under the settings that all its jobs get. */
   NightReply call(NightCall call) {
-    if (call instanceof NightCall.ReadTimelines
-        || call instanceof NightCall.CanRewind
-        || call instanceof NightCall.CanCarry
-        || call instanceof NightCall.CanShow
-        || call instanceof NightCall.MayRead) {
-      NightReply reply = askAs(NO_ROLE, connection -> call(connection, call));
-      for (String role : roles) {
-        reply = fullerOf(reply, askAs(role, connection -> call(connection, call)));
-      }
-      return reply;
+    if (NightRoles.dependsOnRights(call)) {
+      return roles.ask(call);
     }
     return ask(
         connection ->
@@ -157,20 +124,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
                 call));
   }
 
-  private static NightReply fullerOf(NightReply one, NightReply other) {
-    if (one instanceof NightReply.Timelines(List<NightReply.NameTimeline> first)
-        && other instanceof NightReply.Timelines(List<NightReply.NameTimeline> second)) {
-      BinaryOperator<NightReply.NameTimeline> fuller =
-          BinaryOperator.maxBy(
-              Comparator.comparingInt((NightReply.NameTimeline it) -> it.writes().size())
-                  .thenComparing(it -> !it.state().equals(JobReceipt.UNKNOWN)));
-      return new NightReply.Timelines(
-          Streams.zip(first.stream(), second.stream(), fuller).toList());
-    }
-    return one.equals(new NightReply.Verdict(true)) ? one : other;
-  }
-
-  private static NightReply call(Connection connection, NightCall call) throws SQLException {
+  static NightReply call(Connection connection, NightCall call) throws SQLException {
     try (Statement statement = connection.createStatement();
         ResultSet parts = statement.executeQuery("NIGHT '" + NightCallCodec.encode(call) + "'")) {
       StringBuilder reply = new StringBuilder();
@@ -185,7 +139,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
     return ask(input::list);
   }
 
-  private interface Question<T> {
+  interface Question<T> {
     T askOn(Connection connection) throws SQLException;
   }
 
@@ -343,7 +297,7 @@ public final class RetryingJobSubmitter implements AutoCloseable {
   /** Whether one of the user's jobs meets a condition. It throws if the cluster does not say. */
   boolean hasJob(String condition) {
     return askAs(
-        NO_ROLE,
+        NightRoles.NONE,
         connection -> {
           try (Statement statement = connection.createStatement();
               ResultSet jobs =

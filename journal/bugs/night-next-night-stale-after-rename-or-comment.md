@@ -8,4 +8,4 @@
 
 **Fix.** The same as for [a carried append](night-next-night-stale-if-mend-keeps-an-append.md).
 
-**Test.** `NightReplayTest.andAfterAGrantACommentOrARename`
+**Test.** `NightReplayTest.andAfterOtherChangesThanOfRows`

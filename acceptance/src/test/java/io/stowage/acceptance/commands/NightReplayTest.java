@@ -276,9 +276,11 @@ final class NightReplayTest {
       strings = {
         "UPDATE balance SET total = total + ${DAY} * factor; GRANT SELECT ON balance TO PUBLIC",
         "UPDATE balance SET total = total + ${DAY} * factor; COMMENT ON TABLE balance IS '${DAY}'",
+        "CREATE OR REPLACE VIEW rate AS SELECT factor; UPDATE balance SET total = total + ${DAY} * (TABLE rate)",
+        "CREATE OR REPLACE FUNCTION rate() RETURNS int LANGUAGE sql RETURN factor; UPDATE balance SET total = total + ${DAY} * rate()",
         "DROP TABLE IF EXISTS former; ALTER TABLE balance RENAME TO former; CREATE TABLE balance AS SELECT total + ${DAY} * factor AS total FROM former"
       })
-  void andAfterAGrantACommentOrARename(String text) throws Exception {
+  void andAfterOtherChangesThanOfRows(String text) throws Exception {
     for (String factor : List.of("1", "10")) {
       for (int day : List.of(1, 2)) {
         nights.run(day, text.replace("factor", factor)).succeeded();

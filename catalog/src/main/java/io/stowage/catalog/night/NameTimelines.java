@@ -105,7 +105,7 @@ record NameTimelines(NightStore store, Namespace published) {
     return last;
   }
 
-  private boolean isCareful() {
+  boolean isCareful() {
     return published.objects().mendsCarefully();
   }
 

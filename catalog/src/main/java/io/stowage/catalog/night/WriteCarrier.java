@@ -165,7 +165,7 @@ record WriteCarrier(NightBranch branch) {
                         write.units().fresh(),
                         unit -> !TouchedUnits.overlap(touched, Set.of(unit)))),
             isSame ? write.original() : write.original().or(() -> Optional.of(write.states())),
-            isSame ? write.replacedDefinition() : ByteString.EMPTY,
+            isSame ? write.replacedDefinition() : viewLeftIn(draft),
             "",
             write.changesConstraints());
     boolean isAllowed =
@@ -255,5 +255,13 @@ record WriteCarrier(NightBranch branch) {
                     PastUnitFinder.FoundFiles.NONE,
                     Optional.of(
                         new NightReply.RowsToCarry(write.at(), both.getFirst(), both.getLast()))));
+  }
+
+  /** No history has a view, so the write that replaces a mended one keeps it for the next mend. */
+  private ByteString viewLeftIn(NameDraft draft) {
+    boolean isJustMade = !draft.writes().isEmpty() && draft.writes().getLast().at() == 0;
+    return isJustMade && draft.state().contains("v") && branch.timelines().isCareful()
+        ? branch.editor().definitionOf(draft.name())
+        : ByteString.EMPTY;
   }
 }

@@ -128,5 +128,5 @@ That night ran at 0.45 of the direct rate, and at 0.6 without the 17 s before it
 - If every date of a backfill edits the same unit and all are corrected, each date replays all later ones, which is quadratic.
 - A mend replays only those jobs of later nights that edit what it puts back. Their other jobs wait until that night is run again, as the command then asks.
 - The seed gives a row the same random values only while it has the same row id, so not once its table has been compacted or mended.
-- No interim version is kept of a table that the mend then drops, as [nights that swap names](../scripts/bugs/night-next-night-stale-after-mend-of-swap.py) do. Entering it would change what UNDROP brings back. Nor is one kept if the columns change after it, or if the mend adds rows to a subpartition that others have since written and that it has not put back. A mend of the next night may then be stale.
+- No interim version is kept if the mend purges or erases a table, if the columns change after it, or if the mend adds rows to a subpartition that others have since written and that it has not put back. A mend of the next night may then be stale.
 - A REPLACE SUBPARTITION that is replayed on a branch reports no count of rows.

@@ -4,8 +4,8 @@
 
 **How it showed.** After a mend of Monday, Tuesday lacked a version, if the file ended with a GRANT or a COMMENT, or kept the former table by a RENAME.
 
-**Cause.** The version between two nights was not kept where the night's last write had been carried.
+**Cause.** The version between two nights was not kept where the night's last write had been carried, or where the next night had renamed the table.
 
-**Fix.** The same as for [a carried append](night-next-night-stale-if-mend-keeps-an-append.md).
+**Fix.** The same as for [a carried append](night-next-night-stale-if-mend-keeps-an-append.md). An interim version may also have a former name of its table.
 
 **Test.** `NightReplayTest.andAfterOtherChangesThanOfRows`

@@ -289,6 +289,28 @@ final class NightReplayTest {
     assertThat(total()).isEqualTo(30);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"(LIKE t); INSERT INTO t_new", "AS"})
+  void twoNightsThatSwapNamesAreMendedInTurn(String filling) throws Exception {
+    nights.execute("CREATE TABLE t AS SELECT 0 AS k");
+    String text =
+        "CREATE TABLE t_new "
+            + filling
+            + """
+             SELECT ${DAY} * factor AS k;
+            BEGIN; ALTER TABLE t RENAME TO t_old; ALTER TABLE t_new RENAME TO t; COMMIT;
+            DROP TABLE t_old""";
+    nights.run(1, text.replace("factor", "1")).succeeded();
+    nights.run(2, text.replace("factor", "1")).succeeded();
+    nights.run(1, text.replace("factor", "10")).succeeded();
+    assertThat(nights.column("SELECT k FROM t FOR TIMESTAMP AS OF now()")).containsExactly("2");
+    nights.run(2, text.replace("factor", "10")).succeeded();
+
+    assertThat(nights.column("TABLE t")).containsExactly("20");
+    nights.execute("UNDROP TABLE t_old");
+    assertThat(nights.column("TABLE t_old")).containsExactly("1");
+  }
+
   @Test
   void anExpiredVersionIsNotMadeAnewByEarlierNights() throws Exception {
     nights.execute("CREATE TABLE prices AS SELECT 1 AS price; CREATE TABLE sales (k int)");

@@ -275,7 +275,14 @@ record JobEffects(
     Optional<NameWrite> old = replaced.stream().filter(it -> it.step().equals(author)).findFirst();
     String after = write.after();
     if (write.before().isEmpty() && !after.isEmpty() && !moves) {
+      // A correction takes the place of what its own night has made, and not of a later night's.
       old.or(
+              () ->
+                  replaced.reversed().stream()
+                      .filter(it -> timelines.isCareful() && it.step().night() == author.night())
+                      .filter(it -> it.before().isEmpty() && !it.after().isEmpty())
+                      .findFirst())
+          .or(
               () ->
                   replaced.reversed().stream()
                       .filter(it -> it.before().isEmpty() && !it.after().isEmpty())

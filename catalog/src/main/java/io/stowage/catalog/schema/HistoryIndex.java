@@ -35,7 +35,7 @@ final class HistoryIndex {
 
   private static final ProtoCodec<HistoryEntry, RecordsProto.HistoryEntry> ENTRY =
       new ProtoCodec<>(HistoryEntry.class, RecordsProto.HistoryEntry.getDefaultInstance());
-  private static final ProtoCodec<DroppedTable, ImageProto.DroppedTable> DROPPED_TABLE =
+  static final ProtoCodec<DroppedTable, ImageProto.DroppedTable> DROPPED_TABLE =
       new ProtoCodec<>(DroppedTable.class, ImageProto.DroppedTable.getDefaultInstance());
 
   private static final ProtoCodec<ColumnIds, ImageProto.ObjectDefinition.ColumnIds> IDS =
@@ -223,6 +223,11 @@ final class HistoryIndex {
 
   Stream<HistoryEntry> newestFirst(String name) {
     return entries(pages.descendingUnder(BY_NAME.and(name)));
+  }
+
+  /** The last that has been current. */
+  Optional<HistoryEntry> lastPublishedOf(long table) {
+    return newestFirst(table).filter(entry -> !isInterim(entry)).findFirst();
   }
 
   Stream<HistoryEntry> newestFirst(long table) {

@@ -30,6 +30,11 @@ public final class InterimVersions {
   /** The table and the state, by transaction, table and serial number. */
   private static final PageKey STATES = PageKey.section('Q').and("interim");
 
+  /** By transaction and table. */
+  private static final PageKey ATTRIBUTES = PageKey.section('Q').and("unpublished");
+
+  private static final int MOST_ATTRIBUTE_BYTES = 4 << 10;
+
   private final TableMetadataStore tables;
   private final PagedSortedMap pages;
 
@@ -43,6 +48,12 @@ public final class InterimVersions {
     TableMetadataStore tables = names.objects().tables();
     long serial = names.objects().history().index().add(HistoryIndex.Total.LAST_SERIAL, 1);
     long id = names.idOf(name);
+    TableHistory history = names.objects().history();
+    byte[] attributes = HistoryIndex.DROPPED_TABLE.encode(history.attributesOf(names.keyOf(name)));
+    if (history.index().newestFirst(id).findAny().isEmpty()
+        && attributes.length <= MOST_ATTRIBUTE_BYTES) {
+      tables.historyPages().put(ATTRIBUTES.and(names.scope().transaction()).and(id), attributes);
+    }
     var _ = tables.keptVersions().keep(serial, version, Optional.empty());
     tables
         .historyPages()
@@ -51,8 +62,8 @@ public final class InterimVersions {
             Bytes.concat(Longs.toByteArray(id), state.getBytes(UTF_8)));
   }
 
-  /** Those with the name and the columns of the version that is published, oldest first. */
-  List<Interim> before(Table published, long transaction, long id) {
+  /** Oldest first. */
+  List<Interim> allOf(long transaction, long id) {
     return pages
         .under(STATES.and(transaction).and(id))
         .map(
@@ -60,10 +71,23 @@ public final class InterimVersions {
                 new Interim(
                     entry.value().substring(Long.BYTES).toStringUtf8(),
                     tables.keptVersions().version(entry.key().lastNumber())))
+        .toList();
+  }
+
+  /** Those of a table that has no history, for when the transaction drops it again. */
+  Optional<DroppedTable> attributesOf(long transaction, long id) {
+    return pages
+        .get(ATTRIBUTES.and(transaction).and(id))
+        .map(bytes -> HistoryIndex.DROPPED_TABLE.decode(bytes.toByteArray()));
+  }
+
+  /** Those that differ from the published version, but not in their columns, oldest first. */
+  List<Interim> before(Table published, long transaction, long id) {
+    return allOf(transaction, id).stream()
         .filter(
             it ->
-                it.version.table().dataVersion() != published.dataVersion()
-                    && it.version.table().name().equals(published.name())
+                (it.version.table().dataVersion() != published.dataVersion()
+                        || !it.version.table().name().equals(published.name()))
                     && it.version.table().fields().equals(published.fields()))
         .toList();
   }
@@ -78,6 +102,7 @@ public final class InterimVersions {
   }
 
   void forget(long transaction) {
+    pages.under(ATTRIBUTES.and(transaction)).toList().forEach(entry -> pages.remove(entry.key()));
     for (PagedSortedMap.Entry entry : pages.under(STATES.and(transaction)).toList()) {
       tables.keptVersions().release(entry.key().lastNumber());
       pages.remove(entry.key());

@@ -207,7 +207,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
     List<HistoryEntry> renamed =
         index()
             .droppedAfterRenamingTo(name)
-            .flatMap(table -> index().newestFirst(table).limit(1))
+            .flatMap(table -> index().lastPublishedOf(table).stream())
             .filter(this::mayRead)
             .toList();
     return renamed.isEmpty()
@@ -226,9 +226,10 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
         .newestFirst(name)
         .filter(
             entry ->
-                seen.add(entry.tableId())
+                !index().isInterim(entry)
+                    && seen.add(entry.tableId())
                     && index().dropped(entry.tableId()).isPresent()
-                    && index().newestFirst(entry.tableId()).findFirst().equals(Optional.of(entry))
+                    && index().lastPublishedOf(entry.tableId()).equals(Optional.of(entry))
                     && mayRead(entry));
   }
 
@@ -295,7 +296,7 @@ public record PastTableReader(CatalogObjects objects, UserIdentity user) {
     long millis = millisOf(name);
     return index()
         .newestFirst(name.table())
-        .filter(entry -> entry.mayHaveBegunBy(millis))
+        .filter(entry -> entry.mayHaveBegunBy(millis) && !index().isInterim(entry))
         .findFirst()
         .filter(entry -> !entry.hadEndedBy(millis));
   }

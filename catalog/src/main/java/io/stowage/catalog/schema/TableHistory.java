@@ -3,6 +3,7 @@ package io.stowage.catalog.schema;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
 import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.job.TableGoals;
 import io.stowage.catalog.naming.ObjectDirectory;
 import io.stowage.catalog.naming.StorageKeys;
 import io.stowage.catalog.paging.PagedSortedMap;
@@ -307,6 +308,7 @@ public final class TableHistory {
       }
       date(StorageKeys.of(0, table.getKey()));
     }
+    committed.ifPresent(transaction -> recordDroppedInterims(transaction, now));
     purged.forEach(retention::purge);
     purged.forEach(pending::noteChanged);
     endCommand();
@@ -467,6 +469,34 @@ public final class TableHistory {
       previous = Optional.of(next);
     }
     record(id, previous, Optional.of(after), after.attributes(), lastJob, now);
+  }
+
+  /** One night may make a table that the next drops. UNDROP passes over such a version. */
+  private void recordDroppedInterims(long transaction, CatalogTime now) {
+    for (long id : interims().tablesOf(transaction)) {
+      Optional<DroppedTable> attributes =
+          index
+              .dropped(id)
+              .or(() -> interims().attributesOf(transaction, id))
+              .filter(_ -> !directory.hasKey(StorageKeys.of(0, id)) && !purged.contains(id));
+      if (attributes.isPresent()) {
+        InterimVersions.Interim last = interims().allOf(transaction, id).getLast();
+        // Nothing tells where its range bounds are from, so only superusers may know them.
+        Optional<TableState> state =
+            Optional.of(
+                new TableState(
+                    last.version(),
+                    TableGoals.NONE,
+                    attributes.get(),
+                    Optional.of(UserIdentity.ADMIN)));
+        record(id, Optional.empty(), state, attributes.get(), 0, now);
+        index
+            .newestFirst(id)
+            .findFirst()
+            .ifPresent(entry -> index.markInterim(entry, last.state()));
+        record(id, state, Optional.empty(), attributes.get(), 0, now);
+      }
+    }
   }
 
   private InterimVersions interims() {

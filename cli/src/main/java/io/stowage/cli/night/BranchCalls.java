@@ -2,6 +2,8 @@ package io.stowage.cli.night;
 
 import io.stowage.catalog.nightrecord.NameWrite;
 import io.stowage.catalog.nightrecord.NightCall;
+import io.stowage.model.schema.SchemaCommand;
+import io.stowage.sql.statement.SqlStatement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -87,7 +89,7 @@ final class BranchCalls {
           && slot.author() != WantedTimeline.Author.UNDONE) {
         long night =
             step.map(it -> it.id).orElseGet(() -> slot.write().orElseThrow().step()).night();
-        if (lastNight.filter(it -> it != night).isPresent()) {
+        if (lastNight.filter(it -> it != night).isPresent() && !erases(branch)) {
           due.add(new NightCall.KeepVersion(timeline.name));
         }
       }
@@ -108,6 +110,18 @@ final class BranchCalls {
       due.add(new NightCall.Rewind(timeline.name, NameWrite.END, Set.of(), timeline.revision));
     }
     return due;
+  }
+
+  /** The history must not get rows that a step purges before anybody has published them. */
+  private boolean erases(Set<NightMember> branch) {
+    return branch.stream()
+        .filter(replay.decisions()::runs)
+        .flatMap(step -> step.job().statements().stream())
+        .anyMatch(
+            it ->
+                it instanceof SqlStatement.ChangeSchema(_, SchemaCommand.PurgeTables _)
+                    || (it instanceof SqlStatement.CompactTable
+                        && !StatementEffect.hasWord(it, "minor")));
   }
 
   private void addCarry(List<NightCall> due, long position, boolean movesRows) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** In PostgreSQL, a VOLATILE function sees the rows that its statement has written so far. */
@@ -31,6 +32,9 @@ class VolatileFunctionsTest extends InMemoryClusterTestBase {
         "INSERT INTO ids VALUES (next_id()), (next_id()) ON CONFLICT DO NOTHING",
         "INSERT INTO ids SELECT wrapped() FROM generate_series(1, 2)",
         "INSERT INTO ids SELECT a FROM generate_series(1, 2) n, above(n) a",
+        "INSERT INTO ids VALUES ((SELECT next_id())), ((SELECT next_id() + 0))",
+        "INSERT INTO ids SELECT (SELECT next_id() + 0 * n) FROM generate_series(1, 2) n",
+        "INSERT INTO ids WITH w AS (SELECT next_id() FROM generate_series(1, 2)) TABLE w",
         "UPDATE ids SET id = next_id()",
         "DELETE FROM ids WHERE id < next_id()",
         "MERGE INTO ids USING other ON false WHEN NOT MATCHED THEN INSERT VALUES (next_id())"
@@ -38,6 +42,22 @@ class VolatileFunctionsTest extends InMemoryClusterTestBase {
   void aWriteOfSeveralRowsThatOneWouldSeeIsRefused(String write) {
     assertThat(client.error(write)).startsWith("0A000").contains("VOLATILE", "STABLE");
     assertThat(client.run("TABLE ids")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO ids SELECT n FROM generate_series(1, 4) n WHERE n > (SELECT next_id())| 8",
+        "WITH w AS (SELECT next_id() i) INSERT INTO ids SELECT i + n FROM w, generate_series(1, 2) n| 8",
+        "INSERT INTO ids SELECT next_id() + count(*) FROM other| 3",
+        "UPDATE ids SET id = (SELECT next_id())| 2",
+        "DELETE FROM ids WHERE id < (SELECT next_id())| NULL"
+      })
+  void aCallThatIsMadeOnceComesBeforeAllRows(String write, String sum) {
+    client.run(write);
+
+    assertThat(client.run("SELECT sum(id) FROM ids")).isEqualTo(sum);
   }
 
   @Test

@@ -185,7 +185,13 @@ record PredicateBinder(ExpressionBinder expressions) {
         scope.subqueries().getOrDefault(key, scope.subqueries().get(List.of(use, written.token())));
     if (terms == null) {
       int randomCalls = expressions.context().random.calls();
-      terms = values.apply(new QueryBinder(expressions.context()).bind(written.query(), scope));
+      terms =
+          values.apply(
+              expressions
+                  .context()
+                  .volatileReads
+                  .subquery(
+                      () -> new QueryBinder(expressions.context()).bind(written.query(), scope)));
       // Two subqueries with random values differ, although their texts do not.
       scope
           .subqueries()

@@ -81,7 +81,8 @@ record QueryBinder(StatementBindingContext context) {
         throw name.error(
             SqlState.DUPLICATE_ALIAS, "WITH has two queries named \"%s\"".formatted(name.value()));
       }
-      BoundQuery query = withQuery(written, scope);
+      NameScope earlier = scope;
+      BoundQuery query = context.volatileReads.subquery(() -> withQuery(written, earlier));
       LogicalPlan plan = query.plan();
       if (context.subqueries.freeColumns(plan).isEmpty()) {
         plan = forReaders(plan, written.isReadOnce(), outer.outer().isPresent());

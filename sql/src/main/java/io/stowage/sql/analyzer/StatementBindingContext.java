@@ -60,7 +60,7 @@ final class StatementBindingContext {
   final RandomValuePlanner random = new RandomValuePlanner(this);
   final RelationOrderPlanner orders = new RelationOrderPlanner(this);
   final WholeRowReferences wholeRows = new WholeRowReferences();
-  final VolatileReads volatileReads = new VolatileReads();
+  final VolatileReads volatileReads = new VolatileReads(subqueries);
 
   private final NameResolution resolution;
   private final Deque<SqlTimeZone> zonesOfLiterals = new ArrayDeque<>();

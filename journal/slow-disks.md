@@ -53,6 +53,10 @@ That includes [the commit's wait for its holders](bugs/store-commit-counts-vanis
 
 No healthy worker was called slow. Jobs no longer waited, so admission needed no change for this fault.
 
+## What failed
+On a crowded machine the slow disk's worker was once `quick`, at 0.435. By reading, two things could do that. Its disk's figure was multiplied by the speed of its processor, which an avoided worker has to itself.
+And the sync that was under way counted as served, which turned 0.5 s into 0.33. Both are corrected, and each has a test.
+
 ## Still open
 - No spare steps in for a third copy. A compaction or a change of layout needs all three, and so waits for a slow member.
 - A worker with twelve disks is avoided as a whole for one of them.

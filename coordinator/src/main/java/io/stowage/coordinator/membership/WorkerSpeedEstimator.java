@@ -217,18 +217,21 @@ final class WorkerSpeedEstimator {
             ? 1
             : (TASK_SECONDS + typical.roundTrip()) / (TASK_SECONDS + pace.roundTripSeconds());
     double computing = share * processor;
-    double storing = (WRITE_SECONDS + typical.disk()) / (WRITE_SECONDS + pace.diskSeconds());
-    double answering = Math.min(Math.min(waking, calling), storing) * Math.max(1, computing);
+    double answering = Math.min(waking, calling) * Math.max(1, computing);
+    // A quick processor shortens the rest of a write, but not its wait for the disk.
+    double storing =
+        (WRITE_SECONDS + typical.disk())
+            / (WRITE_SECONDS / Math.max(1, computing) + pace.diskSeconds());
+    double speed = Math.min(storing, Math.min(computing, answering));
     Cause cause;
-    if (computing <= answering) {
-      cause = share <= processor ? Cause.CONTENTION : Cause.PROCESSOR;
-    } else if (storing < Math.min(waking, calling)) {
+    if (storing < Math.min(computing, answering)) {
       cause = Cause.DISK;
+    } else if (computing <= answering) {
+      cause = share <= processor ? Cause.CONTENTION : Cause.PROCESSOR;
     } else {
       cause = waking <= calling ? Cause.STALLS : Cause.NETWORK;
     }
-    return new Estimate(
-        worker, own, Math.clamp(Math.min(computing, answering), LEAST_SPEED, MOST_SPEED), cause);
+    return new Estimate(worker, own, Math.clamp(speed, LEAST_SPEED, MOST_SPEED), cause);
   }
 
   private void publish(List<Estimate> slowestFirst) {

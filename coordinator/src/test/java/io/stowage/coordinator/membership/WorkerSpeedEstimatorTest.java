@@ -159,6 +159,13 @@ class WorkerSpeedEstimatorTest {
   }
 
   @Test
+  void aQuickProcessorDoesNotExcuseASlowDisk() {
+    pass(10, i -> busy(i == 3 ? 0.8 : 0.2).withDiskSeconds(i == 3 ? 0.5 : 0.002));
+
+    assertThat(estimator.speedOf(id(3)).slowness()).contains(Cause.DISK);
+  }
+
+  @Test
   void fewerThanHalfAreEverSlow() {
     pass(10, i -> new WorkerPace(1, i % 3 == 0 ? 0.1 : 1, 1e-4, i % 3 == 1 ? 0.1 : 0, 0));
 

@@ -73,7 +73,7 @@ public final class DiskCallTimer {
    * @param otherWork what else the disk has done since the last sample, counted in calls
    */
   synchronized double sample(double otherWork) {
-    long calls = ended - endedAtSample + Math.min(1, underWay);
+    long calls = Math.max(ended - endedAtSample, Math.min(1, underWay));
     if (underWay > 0) {
       long now = nanoClock.getAsLong();
       busyNanos += now - busySince;

@@ -24,6 +24,16 @@ class DiskPaceTest {
   }
 
   @Test
+  void theNextInAQueueIsNotCountedAsServed() {
+    for (int second = 0; second < 3; second++) {
+      pace.syncs().begin();
+      syncForSeconds(1, 2, 1000);
+    }
+
+    assertThat(pace.callSeconds()).isEqualTo(0.5);
+  }
+
+  @Test
   void aQueueIsNotSlowness() {
     syncForSeconds(5, 50, 1000);
 

@@ -46,6 +46,13 @@ class CsvWeakEvidenceTest extends CsvFilesTestBase {
   }
 
   @Test
+  void aValueThatRowsAboveHaveIsNoLabel() throws IOException {
+    String rows = "id,brand,amount\n1,Total,40\n2,Esso,41\n";
+    assertThat(read(rows + "3,Total,42")).endsWith("3|Total|42");
+    assertThat(read(rows + ",Total,81")).contains("line 4", "skip_footer => 1");
+  }
+
+  @Test
   void aDateThatMayHaveLostItsZeroIsNoDayNumber() throws IOException {
     assertThat(read("id,sent\n1,40326\n2,140326\n", "types", "sent DATE", "date_order", "dmy"))
         .contains("line 2", "lost its first zero");

@@ -33,7 +33,7 @@ class CopyFromUrlTest extends ExternalFilesTestBase {
           new Case("id INT, day DATE", "HEADER", "id,day\n1,46085\n"),
           new Case("id INT, day DATE", "HEADER", "id,day\n1,04.03.2026\n"),
           new Case(TEXTS, "HEADER", "code, name\nHAM, x \n"),
-          new Case(TEXTS, "HEADER", "code,name\nHAM, \"x\"\nBRE,a\"b\"c\ncode,name\nTotal,5\n"),
+          new Case(TEXTS, "HEADER", "code,name\nHAM,\" x\"\n\"\",\"\"\ncode,name\nTotal,5\n"),
           new Case(TEXTS, "HEADER", "code,name\nHAM,\"a\\\"\"b\"\n"),
           new Case(TEXTS, "NULL ''", "HAM,Hamburg\nBRE,Bremen\n"),
           new Case("note TEXT", "NULL ''", "a;b\n\nc|d\n"));
@@ -61,6 +61,33 @@ class CopyFromUrlTest extends ExternalFilesTestBase {
               rowsAfter(
                   each.columns(), () -> client.copy("COPY t FROM STDIN" + options, each.text())));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "A,12\" pipe\nB,tap\nC,8\" pipe\n",
+        "A,the \"big\" one\nB,tap\n",
+        "A, \"x\"\nB,tap\n",
+        "A,\"x\" \nB,tap\n",
+        "A,\"a \\\"b\\\" c\"\nB,tap\n"
+      })
+  void aQuoteWithTwoReadingsIsRefused(String lines) throws IOException {
+    write("in.csv", "code,name\n" + lines);
+    run("CREATE TABLE t (%s)".formatted(TEXTS));
+
+    assertThat(error("COPY t FROM '@/in.csv' (HEADER)")).contains("line 2", "quote");
+    assertThat(run("COPY t FROM '@/in.csv' (HEADER, MAX_BAD_LINES 2); TABLE t")).isEqualTo("B|tap");
+    assertThat(run("COPY t FROM '@/in.csv' (HEADER, QUOTE '')"))
+        .isEqualTo("COPY " + lines.lines().count());
+  }
+
+  @Test
+  void emptyTextsAreNoEmptyRow() throws IOException {
+    write("in.csv", "code,name\nHAM,Hamburg\n\"\",\"\"\n\n");
+    run("CREATE TABLE t (%s)".formatted(TEXTS));
+
+    assertThat(run("COPY t FROM '@/in.csv' (HEADER, EMPTY_ROWS false)")).isEqualTo("COPY 2");
   }
 
   @Test

@@ -22,23 +22,31 @@ final class CsvFileTokenizer implements LineTokenizer {
   private final DelimiterFinder withinQuotes;
   private final byte[] nullText;
   private final boolean joinsReturns;
+  private final boolean doubtsInnerQuotes;
   private boolean quoted;
   private int quotedCells;
   private boolean isMisquoted;
+
+  CsvFileTokenizer(LineCountingInput bytes, CsvSyntax syntax, boolean joinsReturns) {
+    this(bytes, syntax, joinsReturns, false);
+  }
 
   /**
    * Creates a tokenizer.
    *
    * @param joinsReturns whether CR CR LF, which programs on Windows write by mistake, is one line
    *     end. That hides blank lines between lone carriage returns.
+   * @param isOfCopy whether to refuse the quotes that PostgreSQL's COPY would read otherwise
    */
-  CsvFileTokenizer(LineCountingInput bytes, CsvSyntax syntax, boolean joinsReturns) {
+  CsvFileTokenizer(
+      LineCountingInput bytes, CsvSyntax syntax, boolean joinsReturns, boolean isOfCopy) {
     this.bytes = bytes;
     this.delimiter = syntax.delimiter();
     this.quote = syntax.quote();
     this.escape = syntax.escape();
     this.trim = syntax.trim();
-    this.outsideQuotes = new DelimiterFinder(delimiter, delimiter);
+    this.doubtsInnerQuotes = isOfCopy && quote != CsvSyntax.NO_QUOTE;
+    this.outsideQuotes = new DelimiterFinder(delimiter, doubtsInnerQuotes ? quote : delimiter);
     this.withinQuotes = new DelimiterFinder(escape, quote);
     this.nullText = syntax.nullText().getBytes(StandardCharsets.UTF_8);
     this.joinsReturns = joinsReturns;
@@ -83,6 +91,12 @@ final class CsvFileTokenizer implements LineTokenizer {
     int start = cell.size();
     int next = bytes.takeAfterPlain(outsideQuotes, cell);
     while (next != delimiter && !endsRow(next)) {
+      if (next == quote && doubtsInnerQuotes) {
+        isMisquoted = true;
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "a quote stands within a value, where it may be text or open a quoted part; quote the whole value, or if quotes are ordinary text say QUOTE '', or insert from read_csv");
+      }
       cell.putByte(next);
       next = bytes.takeAfterPlain(outsideQuotes, cell);
     }
@@ -107,7 +121,9 @@ final class CsvFileTokenizer implements LineTokenizer {
       }
       cell.putByte(next);
     }
-    skipSpaces();
+    if (trim || !doubtsInnerQuotes) {
+      skipSpaces();
+    }
     int next = bytes.take();
     if (next != delimiter && !endsRow(next)) {
       throw misquoted("a quoted value goes on after its closing quote");

@@ -40,9 +40,6 @@ final class CsvRowReader implements AutoCloseable {
   private final LineCountingInput bytes;
   private final CsvFileTokenizer tokenizer;
 
-  /** That one, or for a COPY the one that reads quotes as PostgreSQL does. */
-  private final LineTokenizer splitter;
-
   private UnparsedCells previous = new UnparsedCells();
 
   private final Set<String> notes = new LinkedHashSet<>();
@@ -88,22 +85,8 @@ final class CsvRowReader implements AutoCloseable {
     this.markedQuotedName =
         (BYTE_ORDER_MARK + quote + name + quote).getBytes(StandardCharsets.UTF_8);
     this.bytes = new LineCountingInput(input);
-    this.tokenizer = new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1);
-    CsvSyntax syntax = layout.syntax();
-    this.splitter =
-        options.isOfCopy() && !syntax.trim() && quote != CsvSyntax.NO_QUOTE
-            ? new CsvTokenizer(
-                bytes,
-                new TextFileDialect.Csv(
-                    syntax.delimiter(),
-                    quote,
-                    syntax.escape(),
-                    syntax.nullText(),
-                    false,
-                    Set.of(),
-                    Set.of()),
-                List.of())
-            : tokenizer;
+    this.tokenizer =
+        new CsvFileTokenizer(bytes, layout.syntax(), layout.width() != 1, options.isOfCopy());
     if (!startsFile) {
       bytes.startAfterLineFeed();
     }
@@ -134,11 +117,11 @@ final class CsvRowReader implements AutoCloseable {
       }
       cells.dropOpenRow();
     }
-    if (cells.rows() > 0) {
-      previous = cells;
-    }
     if (endsFile && layout.doubtsTotals()) {
       requireNoTotalAtEnd(cells);
+    }
+    if (cells.rows() > 0) {
+      previous = cells;
     }
     return cells.rows() > 0 || !ended ? cells : null;
   }
@@ -150,7 +133,11 @@ final class CsvRowReader implements AutoCloseable {
       last--;
     }
     if (last >= 0) {
-      lineOfTotal = CsvTotalsLabel.isIn(cells, last, columns) ? cells.line(last) : 0;
+      lineOfTotal =
+          CsvTotalsLabel.isIn(cells, last, columns)
+                  && !CsvTotalsLabel.isUsualValue(cells, last, columns, previous)
+              ? cells.line(last)
+              : 0;
     }
     if (ended && lineOfTotal > 0) {
       throw CsvErrors.format(
@@ -209,7 +196,7 @@ final class CsvRowReader implements AutoCloseable {
       if (!bytes.startRow()) {
         return false;
       }
-      isSplit = splitter.split(cells);
+      isSplit = tokenizer.split(cells);
       if (isSplit) {
         return true;
       }

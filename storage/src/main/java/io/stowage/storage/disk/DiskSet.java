@@ -217,14 +217,22 @@ public final class DiskSet {
   /** Starts a check of every disk. It should be called every few seconds. */
   public CompletableFuture<Void> check() {
     List<Disk> disks = working;
+    // A check may wait for long in the queue of a disk that is only slow.
+    List<Disk> moving = disks.stream().filter(Disk::hasSyncedSinceLastCheck).toList();
+    // Volumes of one storage system stall together, and that shows no fault of any one of them.
+    boolean allStall =
+        moving.isEmpty()
+            && disks.size() > 1
+            && disks.stream()
+                .allMatch(it -> it.pace().syncs().isBusy() || checking.containsKey(it));
     return CompletableFuture.allOf(
-        disks.stream().map(this::check).toArray(CompletableFuture<?>[]::new));
+        disks.stream()
+            .map(disk -> check(disk, allStall || moving.contains(disk)))
+            .toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Boolean> check(Disk disk) {
-    // A check may wait for long in the queue of a disk that is only slow.
-    boolean isMoving = disk.hasSyncedSinceLastCheck();
-    int due = checking.merge(disk, 1, (before, _) -> isMoving ? 2 : before + 1);
+  private CompletableFuture<Boolean> check(Disk disk, boolean isExcused) {
+    int due = checking.merge(disk, 1, (before, _) -> isExcused ? 2 : before + 1);
     if (due > 1) {
       return CompletableFuture.completedFuture(
           due > CHECKS_BEFORE_HUNG && failCheck(disk, new IOException("it does not answer")));

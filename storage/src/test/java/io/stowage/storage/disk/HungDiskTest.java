@@ -79,6 +79,21 @@ class HungDiskTest {
   }
 
   @Test
+  void itIsKeptWhileAllDisksStall() throws Exception {
+    Path other = folder.resolve("b", "probe");
+    assertThat(new ProcessBuilder("mkfifo", other.toString()).start().waitFor()).isZero();
+    disks.working().getLast().pace().syncs().begin();
+
+    for (int check = 0; check < CHECKS_IN_75_SECONDS; check++) {
+      var _ = disks.check();
+    }
+
+    int failures = disks.failures();
+    FileChannel.open(other, StandardOpenOption.READ, StandardOpenOption.WRITE).close();
+    assertThat(failures).isZero();
+  }
+
+  @Test
   void itShowsInThePaceAndGetsHardlyAnyFilesLongBefore() throws Exception {
     double seconds = 0;
     for (int beat = 0; beat < 3; beat++) {

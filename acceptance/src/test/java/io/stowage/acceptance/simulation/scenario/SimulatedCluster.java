@@ -62,8 +62,11 @@ final class SimulatedCluster {
   record WorkerHost(WorkerId id, String machine, SimulatedDisk disk) {}
 
   /** A coordinator's process, and the coordinator in it once it has started. */
-  record CoordinatorProcess(
-      SimulatedProcess node, CompletableFuture<CoordinatorNode> coordinator) {}
+  record CoordinatorProcess(SimulatedProcess node, CompletableFuture<CoordinatorNode> coordinator) {
+    boolean isUp() {
+      return node.isAlive() && coordinator.isDone() && coordinator.resultNow().isUp();
+    }
+  }
 
   final SimulatedNetwork network;
   final SimulatedCatalogGroup catalog;

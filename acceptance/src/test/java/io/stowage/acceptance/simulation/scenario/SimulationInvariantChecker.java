@@ -128,6 +128,11 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     if (!cluster.catalog.allMembersVote()) {
       return Optional.of("a catalog member never rejoined");
     }
+    if (!cluster.coordinators.stream()
+        .map(cluster::coordinator)
+        .allMatch(SimulatedCluster.CoordinatorProcess::isUp)) {
+      return Optional.of("a coordinator never came back");
+    }
     ClusterTopology topology = cluster.catalog.peek(new CatalogQuery.ReadTopology(0)).orElseThrow();
     List<DataFile> files = currentFiles();
     return Stream.concat(

@@ -437,3 +437,26 @@ Our guess is that third copies were still to be reported, so that the first run 
 ## A garbled reply that was not garbled
 `job-garbled-reply-loses-rows` changes two bytes at a fixed place of a reply. In one run no packet had that shape, so the script could not tell. We do not know why; another coding, or two replies in one packet, would move the place.
 It now sends its query until the fault has struck, at most 60 times. Every answer before that must be right, and the last is judged as before. Two of six runs on a busy machine needed a second query.
+
+## The tests that changed after 8d2475ac8
+A model that wrote none of the changes read all 50 older test files and scripts that had changed, and compared the 110 deleted reproductions with the tests that replaced them. It ran none.
+It found no assertion weakened without cause, but twelve places where a case had lost its cover. @COVER@
+
+| Test | What changed | Verdict |
+|---|---|---|
+| `ExchangeRelayPlanTest` | All 8,985 inputs in place of 40 random ones. The bound is waived at 8 KB a pair, up to 60 workers, without relays. | The old test was wrong, and the planner is unchanged. By its formula, relays save 205 calls at 41 workers, 396 at 60 and 439 at 61, against a threshold of 400. Looser for 19 inputs at which it never held, and stricter otherwise. |
+| `OutputCommitterTest`, `InMemoryTestCluster` | Holders that do not answer are replaced, where they were assumed to be there. | Follows the fix, and is stricter on safety. A commit whose holders all answer late had lost its case. |
+| `PatchedOutputsTest` | Also waits for third copies before its DELETE. | The old test waited for a repair that its cluster does not run. Same assertions and limit. `ReplicaTrackerTest` now has the order that it avoids. |
+| `CsvIntakeTest`, `CsvRowsOfRightShapeTest` | A line of only delimiters is dropped only from a spreadsheet's file. | Follows the fix. Both outcomes and their notices are asserted. |
+| `CsvRandomSpellingsTest` | Keeps such lines with LF, and drops them with CR LF. | Follows the fix. Same seeds, and two more assertions. |
+| `LedgerLoadTest` | ROLLBACK TO succeeds after a failed COPY. One file has commas in place of semicolons. | Both follow fixes. The other order and case of the header are still there, and `CopyFromUrlTest` has the semicolons. |
+| `JobDependencyGraphTest` | A file's second TRUNCATE needs its first. A wait that was given up in silence is kept or refused. | Follows the fixes. Still exact sets. |
+| `NightRecordTest`, `NightsInTurnTest` | The commands have `--absent=undo` and `--absent=keep`. | Follows the fixes. Same rows, and `NightIdentityTest` has the refusals without the option. |
+| `RecordedClustersTest`, `StoredLogCompatibilityTest`, the recorder of clusters | Cluster version 8, with roles and nights. | Stricter. |
+| dbt's `two_days.py` | Its helper class has moved, and three checks are new. | Stricter. |
+| `InProcessCatalogGroup` | A stop waits until the port is free. | As strict. |
+| `HistoryEvictionTest`, `MirrorsTest`, `ReplicaMaintenanceTest`, `MembershipServiceTest`, `RefoundedCatalogTest`, `WorkerMembershipStateMachineTest`, `CoreAllocatorTest`, `CommandTestbed`, `NightFaults`, `InProcessCluster` | New arguments and signatures, and some new cases. | As strict. |
+| Two planted bugs | Moved with the code. | The same bugs. All planted patches still apply. |
+| The script of `store-slow-disk-stops-writers-of-other-rack` | Also requires that the worker is shown as slow. | Stricter. |
+| `scripts/release` | The archive's files belong to root. | A fix, and no test. |
+| Twenty other files | Only additions. | As strict or stricter. |

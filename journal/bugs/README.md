@@ -4,39 +4,61 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 [The promise check](../promise-check.md) records the runs that look for more.
 
 ## Found at 8d2475ac8 or since
+- [`access-date-trunc-fails-on-hidden-row`](access-date-trunc-fails-on-hidden-row.md). `date_trunc` failed on a hidden row, and so told of it.
 - [`access-directory-certificate-signature-unchecked`](access-directory-certificate-signature-unchecked.md). A directory's certificate passed without its authority's signature.
 - [`access-directory-on-loopback-host-name-unchecked`](access-directory-on-loopback-host-name-unchecked.md). At a loopback address, a directory's certificate could name any host.
+- [`access-owner-to-escapes-stored-bytes-limit`](access-owner-to-escapes-stored-bytes-limit.md). OWNER TO escaped `max_stored_bytes`.
 - [`access-postgres-location-user-shown-in-errors`](access-postgres-location-user-shown-in-errors.md). An error of PostgreSQL showed a location's `user`.
 - [`audit-held-insert-loses-last-character`](audit-held-insert-loses-last-character.md). The audit cut the last character of a held INSERT.
 - [`audit-wrong-clock-drops-records`](audit-wrong-clock-drops-records.md). A wrong clock dropped new records from the audit.
 - [`backup-catalog-restore-breaks-repeatable-read`](backup-catalog-restore-breaks-repeatable-read.md). A snapshot saw every commit after a restore of the catalog.
 - [`backup-catalog-restore-closes-history-to-grantees`](backup-catalog-restore-closes-history-to-grantees.md). A restore of the catalog closed the new history to grantees.
+- [`backup-older-catalog-loses-audit-unseen`](backup-older-catalog-loses-audit-unseen.md). An older catalog lost a file of the audit unseen.
 - [`backup-refused-for-postgres-location`](backup-refused-for-postgres-location.md). A granted PostgreSQL location refused backups.
 - [`batch-counts-follow-other-random-values`](batch-counts-follow-other-random-values.md). A batch's row counts followed other random values than its rows.
 - [`batch-held-rows-exceed-size-of-plan`](batch-held-rows-exceed-size-of-plan.md). Held rows were together too large for one plan.
 - [`batch-held-rows-exhaust-coordinator`](batch-held-rows-exhaust-coordinator.md). Rows that were to be held filled the coordinator.
 - [`batch-of-long-statement-exhausts-coordinator`](batch-of-long-statement-exhausts-coordinator.md). A batch of a long statement filled the coordinator.
+- [`catalog-failed-command-makes-members-differ`](catalog-failed-command-makes-members-differ.md). After a command had thrown, a restarted member differed from the others.
+- [`copy-empty-rows-drops-empty-texts`](copy-empty-rows-drops-empty-texts.md). COPY with EMPTY_ROWS false dropped rows of empty texts.
+- [`copy-inch-marks-merge-rows`](copy-inch-marks-merge-rows.md). COPY from a URL merged the rows between two inch marks.
 - [`csv-copy-from-url-guesses-values`](csv-copy-from-url-guesses-values.md). COPY from a URL guessed as `read_csv` does.
 - [`csv-date-without-leading-zero-becomes-day-number`](csv-date-without-leading-zero-becomes-day-number.md). A date without its first zero became a day number.
 - [`csv-delivery-slot-read-as-zone`](csv-delivery-slot-read-as-zone.md). The end of a delivery slot was read as a zone.
 - [`csv-folder-partitioned-by-empty-text-is-unreadable`](csv-folder-partitioned-by-empty-text-is-unreadable.md). A folder that was partitioned by an empty text could not be read.
+- [`csv-last-row-of-a-category-refused-as-total`](csv-last-row-of-a-category-refused-as-total.md). A last row of the brand Total was refused.
 - [`csv-one-stray-point-multiplies-column`](csv-one-stray-point-multiplies-column.md). One stray point multiplied a column by a thousand.
 - [`csv-own-row-of-nulls-is-dropped`](csv-own-row-of-nulls-is-dropped.md). A row of only NULLs was dropped from a CSV file that COPY had written.
 - [`csv-padded-number-loses-its-point`](csv-padded-number-loses-its-point.md). A padded number lost its point.
 - [`csv-total-beside-currency-doubles-sum`](csv-total-beside-currency-doubles-sum.md). A total beside its currency was loaded as a row.
+- [`dbt-contract-cuts-text`](dbt-contract-cuts-text.md). A contract of dbt cut texts off.
+- [`dbt-grants-not-revoked-from-teams-table`](dbt-grants-not-revoked-from-teams-table.md). A reader who was taken out of a dbt model's grants kept them.
+- [`dbt-incremental-fails-when-text-widens`](dbt-incremental-fails-when-text-widens.md). An incremental model of dbt failed for good once a text was widened.
+- [`dbt-incremental-in-unquoted-schema-fails-second-run`](dbt-incremental-in-unquoted-schema-fails-second-run.md). An incremental model of dbt in an unquoted schema failed its second run.
 - [`dbt-microbatch-deletes-other-days-rows`](dbt-microbatch-deletes-other-days-rows.md). A dbt microbatch deleted rows of the neighbouring day.
+- [`dbt-microbatch-ignores-its-predicates`](dbt-microbatch-ignores-its-predicates.md). A microbatch of dbt deleted rows that its predicates protected.
+- [`dbt-snapshot-fails-on-new-column`](dbt-snapshot-fails-on-new-column.md). A snapshot of dbt with `hard_deletes: new_record` failed on a new column.
+- [`dbt-snapshot-loses-row-that-comes-back`](dbt-snapshot-loses-row-that-comes-back.md). A snapshot of dbt lost a row that came back.
 - [`dbt-unchanged-view-keeps-old-star`](dbt-unchanged-view-keeps-old-star.md). A view of dbt kept the former meaning of an inner `*`.
+- [`dbt-unchanged-view-reads-swapped-out-table`](dbt-unchanged-view-reads-swapped-out-table.md). A view of dbt went on reading a table that was swapped out.
+- [`dbt-view-is-probed-before-its-header`](dbt-view-is-probed-before-its-header.md). A view of dbt could not call a function of its header.
+- [`dbt-views-under-one-view-fail-each-other`](dbt-views-under-one-view-fail-each-other.md). Views of dbt under one view failed each other.
+- [`erasure-misses-given-up-disk`](erasure-misses-given-up-disk.md). An erasure did not name a disk that a worker had given up.
+- [`erasure-misses-retired-worker`](erasure-misses-retired-worker.md). An erasure did not name a drained worker that still had the rows.
 - [`external-decimal-bounds-of-polars-drop-rows`](external-decimal-bounds-of-polars-drop-rows.md). Wrong statistics in the Parquet files of others dropped rows.
 - [`external-empty-partitioned-copy-breaks-cold-view`](external-empty-partitioned-copy-breaks-cold-view.md). A partitioned COPY without rows made the folder above it unreadable.
 - [`external-folder-with-latin1-name-passed-over`](external-folder-with-latin1-name-passed-over.md). A subfolder whose name is not UTF-8 was passed over.
 - [`external-foreign-json-file-loads-as-nulls`](external-foreign-json-file-loads-as-nulls.md). A JSON file of other keys was loaded as NULLs.
 - [`external-link-to-delta-partition-gives-deleted-rows`](external-link-to-delta-partition-gives-deleted-rows.md). A link to a part of a Delta Lake table gave its deleted rows.
 - [`held-insert-stores-former-default`](held-insert-stores-former-default.md). Held INSERTs stored a column's former default.
+- [`history-evicted-although-no-file-is-freed`](history-evicted-although-no-file-is-freed.md). History was evicted although no file could be deleted.
+- [`history-never-evicted-after-coordinator-restart`](history-never-evicted-after-coordinator-restart.md). Nothing was evicted after a coordinator's restart.
 - [`iceberg-write-passes-in-repeatable-read`](iceberg-write-passes-in-repeatable-read.md). A REPEATABLE READ transaction wrote to Iceberg.
 - [`install-archive-gives-files-to-builders-account`](install-archive-gives-files-to-builders-account.md). An installed release belonged to its builder's account.
 - [`job-cancel-starts-thread-for-each-task`](job-cancel-starts-thread-for-each-task.md). A cancel started a thread for each waiting task.
 - [`job-many-large-stages-end-coordinators`](job-many-large-stages-end-coordinators.md). One statement of many long scans ended every coordinator.
 - [`job-write-waits-for-own-slow-sync`](job-write-waits-for-own-slow-sync.md). A write waited for its own slow sync.
+- [`key-sql-command-commits-between-key-and-work`](key-sql-command-commits-between-key-and-work.md). `stowage sql` committed between a key and its work.
 - [`ledger-deleted-file-hides-new-ones`](ledger-deleted-file-hides-new-ones.md). A COPY with a ledger loaded nothing while old files were being deleted.
 - [`ledger-failed-copy-defeats-savepoint`](ledger-failed-copy-defeats-savepoint.md). A failed COPY with a ledger could not be undone by ROLLBACK TO.
 - [`ledger-json-key-in-two-spellings-loads-nulls`](ledger-json-key-in-two-spellings-loads-nulls.md). A JSON key in two spellings was loaded in one.
@@ -46,14 +68,20 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`ledger-refused-file-loads-as-nulls-beside-next`](ledger-refused-file-loads-as-nulls-beside-next.md). A refused file was loaded with NULLs beside a good one.
 - [`limits-shared-file-lists-fill-coordinator`](limits-shared-file-lists-fill-coordinator.md). Shared lists of files filled the coordinator.
 - [`night-added-job-is-published-apart-from-mend`](night-added-job-is-published-apart-from-mend.md). An added job was published apart from its mend.
+- [`night-advice-loses-ledgers-rows-in-other-table`](night-advice-loses-ledgers-rows-in-other-table.md). Advice lost a ledger's rows in another table.
 - [`night-advised-rerun-is-refused`](night-advised-rerun-is-refused.md). The advised rerun was refused.
 - [`night-advised-rerun-removes-ledgers-rows`](night-advised-rerun-removes-ledgers-rows.md). The advised rerun removed a ledger's rows.
+- [`night-after-restore-erases-later-writes`](night-after-restore-erases-later-writes.md). A night after a RESTORE erased later writes.
 - [`night-answered-by-earlier-key-appends-twice`](night-answered-by-earlier-key-appends-twice.md). A job that its key had answered appended again.
+- [`night-appends-twice-after-restore-is-undone`](night-appends-twice-after-restore-is-undone.md). A night appended twice after its RESTORE was undone.
+- [`night-backfill-overwrites-snapshots-of-postgres`](night-backfill-overwrites-snapshots-of-postgres.md). A backfill overwrote its snapshots of PostgreSQL.
 - [`night-backfill-repeats-earlier-dates`](night-backfill-repeats-earlier-dates.md). A backfill repeated its earlier dates.
 - [`night-background-split-undoes-mend`](night-background-split-undoes-mend.md). The system's split of a range undid a mend.
 - [`night-boilerplate-turns-off-order-of-files`](night-boilerplate-turns-off-order-of-files.md). A statement that every file repeats kept a report from waiting for its input.
 - [`night-corrected-file-behind-link-appends-twice`](night-corrected-file-behind-link-appends-twice.md). A file that was corrected behind a link was loaded twice.
+- [`night-corrected-grant-is-not-undone`](night-corrected-grant-is-not-undone.md). A GRANT to the wrong user outlasted its correction.
 - [`night-corrected-load-drops-rows-of-archived-files`](night-corrected-load-drops-rows-of-archived-files.md). A corrected load dropped the rows of archived files.
+- [`night-corrected-replacement-leaves-key-lost`](night-corrected-replacement-leaves-key-lost.md). A key that a wrong replacement had taken stayed lost after its correction.
 - [`night-correction-fails-at-rename`](night-correction-fails-at-rename.md). Corrections failed at a RENAME.
 - [`night-correction-that-comes-back-appends-twice`](night-correction-that-comes-back-appends-twice.md). A correction that had failed once no longer corrected.
 - [`night-emptied-file-leaves-its-append`](night-emptied-file-leaves-its-append.md). An INSERT that left its file empty was applied twice.
@@ -63,23 +91,39 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-iceberg-append-repeated-under-other-location`](night-iceberg-append-repeated-under-other-location.md). An Iceberg append was repeated through another location.
 - [`night-iceberg-source-unwatched-beside-namesake`](night-iceberg-source-unwatched-beside-namesake.md). An Iceberg source was not watched beside its namesake.
 - [`night-iceberg-table-that-it-creates-fails-mend`](night-iceberg-table-that-it-creates-fails-mend.md). The mend of a new Iceberg table failed.
+- [`night-is-done-although-its-output-is-dropped`](night-is-done-although-its-output-is-dropped.md). A night was done although its output had been dropped.
 - [`night-is-done-although-restore-took-its-rows`](night-is-done-although-restore-took-its-rows.md). A night was done although a RESTORE had taken its rows.
 - [`night-keeps-job-after-its-role-is-corrected`](night-keeps-job-after-its-role-is-corrected.md). A job was kept after its SET ROLE was corrected.
 - [`night-late-correction-erases-history-of-dimension`](night-late-correction-erases-history-of-dimension.md). A late correction erased the history of a dimension.
+- [`night-late-rows-are-deleted-but-not-moved`](night-late-rows-are-deleted-but-not-moved.md). Late rows were deleted but not moved.
 - [`night-late-rows-are-read-but-not-edited`](night-late-rows-are-read-but-not-edited.md). Late rows were read but not edited.
+- [`night-mend-after-restore-publishes-but-says-stale`](night-mend-after-restore-publishes-but-says-stale.md). A mend after a RESTORE was published, and then called stale.
 - [`night-mend-mistakes-days-of-another-zone`](night-mend-mistakes-days-of-another-zone.md). A mend took another time zone's days for the night's.
+- [`night-mend-repeats-grant-and-retention-over-others`](night-mend-repeats-grant-and-retention-over-others.md). A mend repeated its GRANT, COMMENT and SET RETENTION over those of others.
 - [`night-mend-replays-later-night-at-todays-time`](night-mend-replays-later-night-at-todays-time.md). A mend replayed jobs at today's time.
 - [`night-mend-replays-later-night-on-other-input`](night-mend-replays-later-night-on-other-input.md). A mend replayed a later night on another input.
+- [`night-mend-runs-clock-backwards`](night-mend-runs-clock-backwards.md). A mend's clock ran backwards.
+- [`night-mend-starves-beside-steady-appends`](night-mend-starves-beside-steady-appends.md). A night could not be mended beside a steady feed.
+- [`night-mend-undoes-others-layout-and-index`](night-mend-undoes-others-layout-and-index.md). A mend took back the layout and the indexes that the owner had declared since.
 - [`night-misses-corrected-postgres-source`](night-misses-corrected-postgres-source.md). A night missed a corrected table of PostgreSQL.
+- [`night-next-night-stale-after-rename-or-comment`](night-next-night-stale-after-rename-or-comment.md). The next night was stale after a RENAME, a GRANT or a COMMENT.
+- [`night-next-night-stale-after-view-is-corrected`](night-next-night-stale-after-view-is-corrected.md). The next night was stale after its view was corrected.
+- [`night-next-night-stale-if-mend-keeps-an-append`](night-next-night-stale-if-mend-keeps-an-append.md). The next night was stale if a mend had kept an append.
 - [`night-of-earlier-release-appends-twice`](night-of-earlier-release-appends-twice.md). A night of cluster version 7 ran again if its files had changed.
 - [`night-patch-misses-rows-that-a-mend-swaps`](night-patch-misses-rows-that-a-mend-swaps.md). A patch missed the rows that a mend had brought back.
 - [`night-reader-as-of-now-is-not-rerun`](night-reader-as-of-now-is-not-rerun.md). A reader AS OF now() was not run again.
+- [`night-reader-does-not-wait-for-swap-of-schemas`](night-reader-does-not-wait-for-swap-of-schemas.md). A report did not wait for a later file that replaces its schema.
+- [`night-reader-does-not-wait-for-table-made-like-it`](night-reader-does-not-wait-for-table-made-like-it.md). A report did not wait for a reload through a table made LIKE its input.
 - [`night-reader-does-not-wait-for-truncate-and-insert`](night-reader-does-not-wait-for-truncate-and-insert.md). A report did not wait for a reload by TRUNCATE and INSERT.
 - [`night-refresh-does-not-wait-if-its-view-is-read-earlier`](night-refresh-does-not-wait-if-its-view-is-read-earlier.md). A REFRESH ran before its input was replaced.
 - [`night-removed-statement-is-not-undone`](night-removed-statement-is-not-undone.md). A removed DELETE stayed in effect, and nothing said so.
 - [`night-renamed-file-reads-its-former-export`](night-renamed-file-reads-its-former-export.md). A renamed file read its own former export.
 - [`night-replay-gives-earlier-night-new-keys`](night-replay-gives-earlier-night-new-keys.md). A replay gave an earlier night new keys.
+- [`night-replayed-add-column-breaks-others-view`](night-replayed-add-column-breaks-others-view.md). A replayed ADD COLUMN broke others' views of the column.
+- [`night-report-waits-only-for-declaration`](night-report-waits-only-for-declaration.md). A report waited for a later IF NOT EXISTS, and not for the load after it.
+- [`night-rerun-deletes-others-later-appends`](night-rerun-deletes-others-later-appends.md). A rerun deleted others' later appends.
 - [`night-rerun-empties-newer-table-ahead-on-path`](night-rerun-empties-newer-table-ahead-on-path.md). A night that was run again emptied a newer table of the same name.
+- [`night-rerun-refreshes-view-at-old-time`](night-rerun-refreshes-view-at-old-time.md). A rerun refreshed a view at its old time.
 - [`night-rerun-takes-back-others-refresh`](night-rerun-takes-back-others-refresh.md). A rerun took back somebody's REFRESH.
 - [`night-running-compaction-undoes-mend`](night-running-compaction-undoes-mend.md). A compaction that ran beside a mend published the rows from before it.
 - [`night-second-day-under-one-name-deletes-first`](night-second-day-under-one-name-deletes-first.md). A second day under the first one's name deleted the first.
@@ -88,6 +132,8 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-shared-log-table-turns-off-order-of-files`](night-shared-log-table-turns-off-order-of-files.md). A log table kept a report from waiting for its input.
 - [`night-under-role-runs-out-of-order`](night-under-role-runs-out-of-order.md). A job did not wait for one that named its input through "$user" under SET ROLE.
 - [`night-under-set-role-applies-correction-twice`](night-under-set-role-applies-correction-twice.md). A correction under SET ROLE was added to what it corrected.
+- [`night-waits-for-ever-for-frozen-coordinator`](night-waits-for-ever-for-frozen-coordinator.md). A night waited for ever for a frozen coordinator.
+- [`night-watermark-loads-late-rows-twice`](night-watermark-loads-late-rows-twice.md). A watermark loaded late rows twice.
 - [`night-with-key-and-json-cannot-be-mended`](night-with-key-and-json-cannot-be-mended.md). A table with a key and JSON could not be mended.
 - [`night-wrong-clock-repeats-append`](night-wrong-clock-repeats-append.md). A wrong clock made the catalog forget a night.
 - [`plan-left-joins-on-one-key-cannot-be-planned`](plan-left-joins-on-one-key-cannot-be-planned.md). Twenty LEFT JOINs on one key could not be planned.
@@ -96,9 +142,12 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`postgres-attached-partition-read-in-part`](postgres-attached-partition-read-in-part.md). `read_postgres` read a part of a partition that was attached meanwhile.
 - [`postgres-cancelled-job-keeps-source-locked`](postgres-cancelled-job-keeps-source-locked.md). A cancelled job's query went on in PostgreSQL.
 - [`postgres-lost-lock-publishes-part-of-table`](postgres-lost-lock-publishes-part-of-table.md). `read_postgres` published a part of a table after its lock was lost.
+- [`postgres-more-readers-than-connections`](postgres-more-readers-than-connections.md). A call of `read_postgres` had more readers than `connections`.
 - [`postgres-types-ignore-session-zone`](postgres-types-ignore-session-zone.md). `types` of `read_postgres` ignored the session's zone.
 - [`postgres-view-has-days-of-utc`](postgres-view-has-days-of-utc.md). `read_postgres` computed the source's views in UTC.
 - [`postgres-view-mixes-moments`](postgres-view-mixes-moments.md). A view that `read_postgres` read mixed two moments.
+- [`racks-named-later-keep-copies-in-one-rack`](racks-named-later-keep-copies-in-one-rack.md). Racks that were named later were ignored.
+- [`racks-unpartitioned-files-stay-in-one-rack`](racks-unpartitioned-files-stay-in-one-rack.md). Files without a declared place stayed in one rack.
 - [`snapshot-query-is-described-by-present-table`](snapshot-query-is-described-by-present-table.md). A snapshot's query was described by the present table.
 - [`snapshot-reader-is-denied-after-new-grant`](snapshot-reader-is-denied-after-new-grant.md). A snapshot's reader was denied a table that she may read.
 - [`snapshot-reads-table-that-was-dropped-then`](snapshot-reads-table-that-was-dropped-then.md). A snapshot read a table that had been dropped then.
@@ -106,13 +155,19 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`snapshot-view-reads-other-column-after-rename`](snapshot-view-reads-other-column-after-rename.md). A snapshot's view read another column after a rename.
 - [`sql-atomic-function-reads-namesake-after-rename`](sql-atomic-function-reads-namesake-after-rename.md). A bound function read its table's namesake after a rename.
 - [`sql-distinct-on-view-cannot-be-refreshed`](sql-distinct-on-view-cannot-be-refreshed.md). A materialized DISTINCT ON could not be refreshed into its layout.
+- [`sql-volatile-function-called-once-is-refused`](sql-volatile-function-called-once-is-refused.md). A VOLATILE function that is called once was refused.
+- [`sql-volatile-function-misses-rows-of-its-insert`](sql-volatile-function-misses-rows-of-its-insert.md). A VOLATILE function gave all rows of an INSERT one id.
 - [`store-commit-counts-vanished-holder`](store-commit-counts-vanished-holder.md). A commit counted a holder that had vanished.
 - [`store-disk-whose-syncs-hang-is-never-given-up`](store-disk-whose-syncs-hang-is-never-given-up.md). A disk whose syncs hung was never given up.
 - [`store-hung-disk-keeps-worker-from-joining`](store-hung-disk-keeps-worker-from-joining.md). A hung disk kept its worker from joining again.
 - [`store-lack-of-descriptors-gives-up-sound-disks`](store-lack-of-descriptors-gives-up-sound-disks.md). A lack of file descriptors cost a worker its sound disks.
+- [`store-mirrors-fill-the-disks`](store-mirrors-fill-the-disks.md). Mirrors filled the disks.
+- [`store-passing-stall-gives-up-sound-disks`](store-passing-stall-gives-up-sound-disks.md). A stall of all disks cost a worker all but one.
 - [`store-racks-restarted-in-turn-hide-table`](store-racks-restarted-in-turn-hide-table.md). Restarting two racks in turn hid a table.
 - [`store-slow-disk-stops-writers-of-other-rack`](store-slow-disk-stops-writers-of-other-rack.md). One slow disk stopped the writers of the other rack.
 - [`test-relay-plan-fails-by-seed`](test-relay-plan-fails-by-seed.md). A property of relays failed for some seeds, and its seed was random.
+- [`test-restarted-member-finds-its-port-taken`](test-restarted-member-finds-its-port-taken.md). A member that a test restarted found its port taken.
+- [`test-simulation-reads-through-dead-coordinator`](test-simulation-reads-through-dead-coordinator.md). The simulation's last query went to a coordinator that was still down.
 - [`test-waits-for-repair-that-does-not-run`](test-waits-for-repair-that-does-not-run.md). A test waited for a third copy that only repair makes.
 
 ## Found at 04b6a0b5 or since

@@ -440,7 +440,7 @@ It now sends its query until the fault has struck, at most 60 times. Every answe
 
 ## The tests that changed after 8d2475ac8
 A model that wrote none of the changes read all 50 older test files and scripts that had changed, and compared the 110 deleted reproductions with the tests that replaced them. It ran none.
-It found no assertion weakened without cause, but twelve places where a case had lost its cover. @COVER@
+It found no assertion weakened without cause, but twelve places where a case had lost its cover. Each has a test again, and three of the scripts are back.
 
 | Test | What changed | Verdict |
 |---|---|---|
@@ -460,3 +460,5 @@ It found no assertion weakened without cause, but twelve places where a case had
 | The script of `store-slow-disk-stops-writers-of-other-rack` | Also requires that the worker is shown as slow. | Stricter. |
 | `scripts/release` | The archive's files belong to root. | A fix, and no test. |
 | Twenty other files | Only additions. | As strict or stricter. |
+
+Another model read two later changes, and found both as strict: the simulation [waits for its coordinators](bugs/test-simulation-reads-through-dead-coordinator.md), and `CopyFromUrlTest` wants [a quote within a value refused](bugs/copy-inch-marks-merge-rows.md).

@@ -9,6 +9,6 @@
 **Fix.** Superusers see it in `system.tables` while its `min_copies` is 0. Their `TRUNCATE system.audit` removes the files that no worker has, or only one that is down and drained, and is itself recorded.
 It is refused if there are none, and in a transaction. The system does not do this by itself, since the files may be on disks that are yet to be mounted.
 
-**Test.** `AuditTest`
+**Test.** `AuditTest`. Its `aSuperuserSeesThatItHasLostFilesAndCanGiveUpThoseAndNoOthers` also checks that a backup then names no lost file.
 
 **Cost.** The lost records stay lost, as a gap in the ids.

@@ -10,4 +10,4 @@
 
 **Cost.** A spreadsheet's file with line ends of LF and no other sign gets rows of NULLs, with a notice, unless it is read with `empty_rows => false`.
 
-**Test.** `CsvRowsOfRightShapeTest`.
+**Test.** `CsvRowsOfRightShapeTest`. `CsvRowOfNullsTest` reads back what COPY has written, in all three ways.

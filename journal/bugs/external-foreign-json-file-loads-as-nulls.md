@@ -8,6 +8,6 @@
 
 **Fix.** The split that starts a file answers for its keys (`JsonKeyCheck`). If its own lines do not settle that, it searches the rest.
 
-**Test.** `CopyFromUrlTest.aJsonFileOfOtherKeysIsRefusedAmongMany` and `aKeyMayFirstAppearAtTheEndOfALargeFile`
+**Test.** `CopyFromUrlTest.aJsonFileOfOtherKeysIsRefusedAmongMany` and `aKeyMayFirstAppearAtTheEndOfALargeFile`. `LedgerLoadTest.soIsAJsonFileOfOtherKeys` has a ledger.
 
 **Cost.** If a key first appears late in a large file, one task reads up to there.

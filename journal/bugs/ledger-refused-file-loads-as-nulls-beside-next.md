@@ -8,6 +8,6 @@
 
 **Fix.** For a COPY, the reader of each file requires each column that no folder gives. In JSON, some line of the file must have the key.
 
-**Test.** `CopyFromUrlTest.aFileThatLacksAColumnIsRefusedBesideOneThatHasIt`
+**Test.** `CopyFromUrlTest.aFileThatLacksAColumnIsRefusedBesideOneThatHasIt`. `LedgerLoadTest.aFileThatLacksAColumnIsRefusedAloneAndBesideTheNext` has a ledger.
 
 **Cost.** A feed whose older files lack a column needs a COPY with a list of columns for those.

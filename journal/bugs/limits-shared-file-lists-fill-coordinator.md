@@ -8,4 +8,4 @@
 
 **Fix.** The values, and the ends of the key's intervals, are weighed by their size.
 
-**Test.** `SharedFileListsTest`
+**Test.** `SharedFileListsTest`. Its `selectionsOfLongTextsEvictTheFirstList` shows that the charge makes room.

@@ -8,6 +8,6 @@
 
 **Fix.** `JobSequence` never gives up a wait. It lets declarations and grants of different files change places, and refuses a night that still has a cycle. [The order of files](../order-of-files.md) has the design.
 
-**Test.** `OrderOfFilesTest.whatEachFileRepeatsDoesNotTurnTheWaitOff` and `aWaitThatCannotBeKeptIsRefused`
+**Test.** `OrderOfFilesTest.whatEachFileRepeatsDoesNotTurnTheWaitOff` and `aWaitThatCannotBeKeptIsRefused`. `RowsAfterOrderOfFilesTest.readersThatAreNamedFirstGetTheNewRows` runs the command.
 
 **Cost.** Some nights that ran on the old rows are refused until their files are named in order.

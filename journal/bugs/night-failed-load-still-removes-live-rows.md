@@ -8,6 +8,6 @@
 
 **Fix.** A job that removes, renames or edits anything needs all earlier jobs of its file (`NightAccess.guards`). A CREATE OR REPLACE counts if it has no query, reads its own table, or is not the file's last word on that table.
 
-**Test.** `OrderOfFilesTest.nothingIsTakenAwayAfterAStatementOfTheFileHasFailed` and `butOtherStatementsGoOnBesideIt`
+**Test.** `OrderOfFilesTest.nothingIsTakenAwayAfterAStatementOfTheFileHasFailed` and `butOtherStatementsGoOnBesideIt`. `RowsAfterOrderOfFilesTest.aFailedLoadLeavesTheLiveTableItsRows` runs the command.
 
 **Cost.** Such jobs of one file run one after another. Those of different files still run side by side.

@@ -8,6 +8,6 @@
 
 **Fix.** The steps of earlier nights are never read, so none can run. An expired version makes the job stale. A job that reads PostgreSQL is stale too once a later night has run, since the source then has that night's rows.
 
-**Test.** `NightReplayTest.anExpiredVersionIsNotMadeAnewByEarlierNights` and `postgresIsReadAgainUnlessALaterNightHasRun`
+**Test.** `NightReplayTest.anExpiredVersionIsNotMadeAnewByEarlierNights` and `postgresIsReadAgainUnlessALaterNightHasRun`. `MendKeepsOtherNightsTest.aLateCorrectionLeavesADimensionItsHistory` has the four nights of the report.
 
 **Cost.** A late mend of a table without subpartitions is stale where it used to be rebuilt, rightly or not. A longer retention avoids that.

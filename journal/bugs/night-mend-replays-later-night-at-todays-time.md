@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator gives each step a `StepMoment`, and the catalog records it. A step that runs again gets it back, and a corrected one gets the clock of the step that it corrects.
 
-**Test.** `NightReplayTest.aReplayHasItsFirstClockAndRandomValues` and `aDeleteSparesWhatHasEndedSinceItFirstRan`
+**Test.** `NightReplayTest.aReplayHasItsFirstClockAndRandomValues` and `aDeleteSparesWhatHasEndedSinceItFirstRan`. `MendKeepsOtherNightsTest.aLaterNightsDeleteSparesWhatHasEndedSince` has the later night's DELETE.
 
 **Cost.** About 50 bytes for each job of a night, and one read of the catalog for each job that runs again.

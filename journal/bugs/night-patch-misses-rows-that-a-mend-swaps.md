@@ -10,6 +10,6 @@
 
 **Fix.** It compares ids, and subtracts two vectors only within [one lineage](../version-lineage.md). Across lineages, all rows of such a file count as removed and added.
 
-**Test.** `MendBesideRewritesTest.aPatchFindsTheRowsThatHaveComeBack`.
+**Test.** `MendBesideRewritesTest.aPatchFindsTheRowsThatHaveComeBack`. It has a job that recurs, and a REFRESH.
 
 **Cost.** The first patch after a mend recomputes the keys of whole files.

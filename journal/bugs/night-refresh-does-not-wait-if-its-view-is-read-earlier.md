@@ -8,4 +8,4 @@
 
 **Fix.** `JobSequence` tells a job that needs a table's rows from one that only needs it to exist. The second kind may pass any write but a DROP or a RENAME.
 
-**Test.** `OrderOfFilesTest.aRefreshWaitsWhoeverReadsItsView`
+**Test.** `OrderOfFilesTest.aRefreshWaitsWhoeverReadsItsView`. `RowsAfterOrderOfFilesTest.readersThatAreNamedFirstGetTheNewRows` runs the command.

@@ -8,6 +8,6 @@
 
 **Fix.** A mend enters the versions between two nights into the history (`InterimVersions`), and no earlier night runs again. See [the design](../night-mending.md#replaying-only-on-evidence).
 
-**Test.** `NightReplayTest.theNextNightGoesOnFromWhatTheMendHasLeft`
+**Test.** `NightReplayTest.theNextNightGoesOnFromWhatTheMendHasLeft`. `MendKeepsOtherNightsTest.generatedKeysStillJoinAfterEachNightHasRunAgain` also runs the first night once more.
 
 **Cost.** One more kept version of a table for each night that a mend runs or replays.

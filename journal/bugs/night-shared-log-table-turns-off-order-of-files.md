@@ -8,4 +8,4 @@
 
 **Fix.** `RowLineage` follows rows by statements, so only a real flow of rows keeps a reader on the old ones. Appends of different files change places if a wait needs that. Edits of the log are refused.
 
-**Test.** `OrderOfFilesTest.whatEachFileRepeatsDoesNotTurnTheWaitOff` and `aWaitThatCannotBeKeptIsRefused`
+**Test.** `OrderOfFilesTest.whatEachFileRepeatsDoesNotTurnTheWaitOff` and `aWaitThatCannotBeKeptIsRefused`. `RowsAfterOrderOfFilesTest.readersThatAreNamedFirstGetTheNewRows` runs the command.

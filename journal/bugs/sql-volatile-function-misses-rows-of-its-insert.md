@@ -8,6 +8,6 @@
 
 **Fix.** `VolatileReads` notes the tables that are read within such calls, and a write to one of them is refused unless it inserts one row. PostgreSQL's result would need rows to be written one by one.
 
-**Test.** `VolatileFunctionsTest`
+**Test.** `VolatileFunctionsTest`. Its `soIsOneToATableWithoutAKey` has the table in which the ids were repeated in silence.
 
 **Cost.** A job whose function was left VOLATILE, and was meant to read the earlier rows, is refused until it is declared STABLE. Nothing in its text tells the two meanings apart.

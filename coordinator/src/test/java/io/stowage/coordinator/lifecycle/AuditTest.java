@@ -7,6 +7,7 @@ import com.google.common.base.Splitter;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.ReplicaCatalogCommand;
+import io.stowage.catalog.state.BackedUpCluster;
 import io.stowage.coordinator.maintenance.AuditJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJob;
 import io.stowage.coordinator.replay.MembersAgree;
@@ -235,9 +236,14 @@ class AuditTest extends InMemoryClusterTestBase {
     admin.run("BEGIN");
     assertThat(admin.error("TRUNCATE system.audit")).startsWith(DENIED);
     admin.run("ROLLBACK");
+    assertThat(new BackedUpCluster(cluster.catalogImage()).files())
+        .anyMatch(file -> file.holders().isEmpty());
     admin.run("TRUNCATE system.audit");
 
     assertThat(admin.run(shown)).isEmpty();
+    assertThat(new BackedUpCluster(cluster.catalogImage()).files())
+        .isNotEmpty()
+        .noneMatch(file -> file.holders().isEmpty());
     fill();
     archive();
     assertThat(admin.run("SELECT min(id) - 1, max(id) - count(*) FROM system.audit"))

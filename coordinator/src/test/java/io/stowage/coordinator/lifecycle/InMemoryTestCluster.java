@@ -92,6 +92,9 @@ public final class InMemoryTestCluster implements AutoCloseable {
   /** The workers whose heartbeats are on time, and that answer no ping unless they have ended. */
   final Set<WorkerId> busy = ConcurrentHashMap.newKeySet();
 
+  /** The workers that answer each ping after a second. */
+  final Set<WorkerId> slow = ConcurrentHashMap.newKeySet();
+
   /** Whether the worker whose rows a coordinator reads next dies just before. */
   final AtomicBoolean killsNextHolderOfRows = new AtomicBoolean();
 
@@ -396,6 +399,10 @@ public final class InMemoryTestCluster implements AutoCloseable {
       public CompletableFuture<Boolean> ping(WorkerId worker) {
         if (silent.contains(worker)) {
           return new CompletableFuture<>();
+        }
+        if (slow.contains(worker)) {
+          return super.ping(worker)
+              .thenApplyAsync(runs -> runs, CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS));
         }
         if (busy.contains(worker)) {
           return super.ping(worker)

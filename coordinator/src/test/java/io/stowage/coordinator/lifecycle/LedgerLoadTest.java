@@ -42,6 +42,32 @@ class LedgerLoadTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aFileThatLacksAColumnIsRefusedAloneAndBesideTheNext() throws IOException {
+    write("in/monday.csv", "k,remark\n1,a\n");
+    assertThat(errorOf(LOAD)).startsWith("42703");
+    write("in/tuesday.csv", "k,note\n2,b\n");
+    assertThat(errorOf(LOAD)).startsWith("42703").contains("monday.csv");
+
+    assertNothingIsLoaded(LOAD);
+  }
+
+  @Test
+  void soIsAJsonFileOfOtherKeys() throws IOException {
+    String load = "COPY t FROM '@/in' (FORMAT json, LEDGER t_files)";
+    write("in/a.json", "{\"k\": 1, \"note\": \"a\"}\n");
+    write("in/foreign.json", "{\"depot\": \"Leeds\"}\n");
+    assertThat(errorOf(load)).contains("foreign.json");
+
+    assertNothingIsLoaded(load);
+  }
+
+  /** A load that finds no file makes the ledger, if the failed ones have left none. */
+  private void assertNothingIsLoaded(String load) {
+    assertThat(client.message(at(load.replace("@/in", "@/empty")))).isEqualTo("COPY 0");
+    assertThat(run("SELECT (SELECT count(*) FROM t), count(*) FROM t_files")).isEqualTo("0|0");
+  }
+
+  @Test
   void aFileThatIsStillBeingUploadedWaitsForItsName() throws IOException {
     write("in/a.csv.filepart", "k,note\n1,a\n2,");
     assertThat(load()).isEqualTo("COPY 0");

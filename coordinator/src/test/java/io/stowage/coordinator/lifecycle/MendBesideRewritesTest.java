@@ -85,14 +85,18 @@ class MendBesideRewritesTest extends InMemoryClusterTestBase {
     String totals = "SELECT k, sum(v) AS v FROM t GROUP BY k";
     night.run("DELETE FROM t WHERE k = 505");
     client.run("SET incremental = always; CREATE TABLE totals AS " + totals);
+    client.run("CREATE MATERIALIZED VIEW viewed AS " + totals);
     mend(corrected);
 
     for (int deleted : List.of(0, 700)) {
       client.run("DELETE FROM t WHERE k = " + deleted);
       client.run("CREATE OR REPLACE TABLE totals AS " + totals);
-      assertThat(cluster.manifest("totals").table().wasPatched()).isTrue();
-      assertThat(client.run("TABLE totals ORDER BY k"))
-          .isEqualTo(client.run(totals + " ORDER BY k"));
+      client.run("REFRESH MATERIALIZED VIEW viewed");
+      for (String output : List.of("totals", "viewed")) {
+        assertThat(cluster.manifest(output).table().wasPatched()).as(output).isTrue();
+        assertThat(client.run("TABLE %s ORDER BY k".formatted(output)))
+            .isEqualTo(client.run(totals + " ORDER BY k"));
+      }
     }
   }
 

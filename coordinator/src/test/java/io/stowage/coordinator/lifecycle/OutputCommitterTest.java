@@ -37,6 +37,21 @@ class OutputCommitterTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(45)
+  void aCommitSucceedsIfAllWorkersAnswerLate(boolean inTransaction) {
+    try (var cluster = new InMemoryTestCluster(folder, 6)) {
+      cluster.slow.addAll(cluster.engine().workers());
+      SessionTestClient client = cluster.connect();
+
+      (inTransaction ? List.of("BEGIN", CREATE, "COMMIT") : List.of(CREATE)).forEach(client::run);
+
+      assertThat(cluster.manifest("t").files().getFirst().holders()).hasSizeGreaterThanOrEqualTo(2);
+      assertThat(client.run("TABLE t")).isEqualTo("1");
+    }
+  }
+
   /** Which member is the second holder at first is a race, so each is tried. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})

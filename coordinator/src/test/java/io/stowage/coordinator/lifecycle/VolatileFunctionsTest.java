@@ -45,6 +45,22 @@ class VolatileFunctionsTest extends InMemoryClusterTestBase {
   }
 
   @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO other VALUES (next_other()), (next_other())",
+        "INSERT INTO other SELECT next_other() FROM generate_series(1, 3)"
+      })
+  void soIsOneToATableWithoutAKey(String write) {
+    client.run(
+        """
+        INSERT INTO other VALUES (1);
+        CREATE FUNCTION next_other() RETURNS int LANGUAGE sql AS 'SELECT max(id) + 1 FROM other'""");
+
+    assertThat(client.error(write)).startsWith("0A000").contains("VOLATILE", "STABLE");
+    assertThat(client.run("TABLE other")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       value = {

@@ -8,4 +8,4 @@
 
 **Fix.** It [begins after the forgotten one](backup-catalog-restore-breaks-repeatable-read.md).
 
-**Test.** `BackupAndRestoreTest.aRestoredHistoryBeginsAfterTheForgottenOne`
+**Test.** `BackupAndRestoreTest.aRestoredHistoryBeginsAfterTheForgottenOne`. `scripts/bugs/backup-catalog-restore-closes-history-to-grantees.py` stays for the grantee's reads after a real restore.

@@ -8,6 +8,6 @@
 
 **Fix.** A job has 65,536 tasks for splitting. A stage may take a quarter of what is left, and at least 64, and its branches share that by their rows. Holding stages back would not have done, since a finished stage's tasks stay in the heap too.
 
-**Test.** `TasksOfOneJobTest`
+**Test.** `TasksOfOneJobTest`. `scripts/bugs/job-many-large-stages-end-coordinators.py` stays, to show that so many tasks fit in a heap of 1 GB.
 
 **Cost.** The later stages of a job with tens of thousands of tasks have longer splits, so a fault there repeats more. A job's first large stage is cut as before.

@@ -8,4 +8,4 @@
 
 **Fix.** Once a reader has its locks, it requires that the holder's transaction still has its own. See [the design](../postgres-source.md#one-moment).
 
-**Test.** `PostgresMomentTest`.
+**Test.** `PostgresMomentTest`. `scripts/bugs/postgres-lost-lock-publishes-part-of-table.py` stays for the hot standby.

@@ -106,6 +106,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-mend-starves-beside-steady-appends`](night-mend-starves-beside-steady-appends.md). A night could not be mended beside a steady feed.
 - [`night-mend-undoes-others-layout-and-index`](night-mend-undoes-others-layout-and-index.md). A mend took back the layout and the indexes that the owner had declared since.
 - [`night-misses-corrected-postgres-source`](night-misses-corrected-postgres-source.md). A night missed a corrected table of PostgreSQL.
+- [`night-next-night-stale-after-mend-of-swap`](night-next-night-stale-after-mend-of-swap.md). The next night was stale after the mend of a swap.
 - [`night-next-night-stale-after-rename-or-comment`](night-next-night-stale-after-rename-or-comment.md). The next night was stale after a RENAME, a GRANT or a COMMENT.
 - [`night-next-night-stale-after-view-is-corrected`](night-next-night-stale-after-view-is-corrected.md). The next night was stale after its view was corrected.
 - [`night-next-night-stale-if-mend-keeps-an-append`](night-next-night-stale-if-mend-keeps-an-append.md). The next night was stale if a mend had kept an append.

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Sends statements through any coordinator. Its calls block. */
@@ -51,6 +52,8 @@ final class SimulatedSqlClient {
           SqlState.DATA_CORRUPTED,
           SqlState.SERIALIZATION_FAILURE,
           SqlState.QUERY_CANCELED);
+
+  private static final String ROWS_NOT_KEPT = "under the same key, and its rows were not kept";
 
   /** The workload splits only first partitions, and every other layout has room in those. */
   private static final String UNSPLITTABLE = "cannot be split: a replicated table";
@@ -93,6 +96,19 @@ final class SimulatedSqlClient {
 
   /** As above, for a statement that may also fail with one of these errors. */
   boolean write(String sql, Set<SqlState> allowed) throws InterruptedException {
+    return sendKeyed(sql, allowed, () -> false);
+  }
+
+  /** As a write, but a repeat may find its rows gone once its table may have been erased. */
+  void queryUnderKey(String sql, BooleanSupplier mayBeErased) throws InterruptedException {
+    var _ = sendKeyed(sql, Set.of(), mayBeErased);
+  }
+
+  private boolean sendKeyed(String sql, Set<SqlState> states, BooleanSupplier mayBeErased)
+      throws InterruptedException {
+    Predicate<SimulatedClientAnswer.Failed> isErased =
+        failed -> failed.message().contains(ROWS_NOT_KEPT) && mayBeErased.getAsBoolean();
+    Predicate<SimulatedClientAnswer.Failed> allowed = isErased.or(hasState(states));
     Optional<String> key = Optional.of(user + "-" + keys++);
     long since = simulation.nanos();
     SimulatedClientAnswer outcome = sendUntilDecided(key, sql, since, allowed);
@@ -101,11 +117,16 @@ final class SimulatedSqlClient {
       simulation.check(
           outcome instanceof SimulatedClientAnswer.Done
               ? again.equals(outcome)
+                  || (again instanceof SimulatedClientAnswer.Failed failed && isErased.test(failed))
               : again.getClass().equals(outcome.getClass()),
           "a key had two outcomes",
           List.of(key, outcome, again));
     }
     return outcome instanceof SimulatedClientAnswer.Done;
+  }
+
+  private static Predicate<SimulatedClientAnswer.Failed> hasState(Set<SqlState> states) {
+    return failed -> states.contains(failed.state());
   }
 
   /** Sends a write under new keys until it succeeds. */
@@ -118,7 +139,7 @@ final class SimulatedSqlClient {
   /** Sends a statement once, without a key. */
   SimulatedClientAnswer ask(String sql) throws InterruptedException {
     long since = simulation.nanos();
-    return await(send(Optional.empty(), sql), since, Set.of());
+    return await(send(Optional.empty(), sql), since, hasState(Set.of()));
   }
 
   /**
@@ -130,7 +151,7 @@ final class SimulatedSqlClient {
     return await(
         send(Optional.empty(), sql, coordinator -> keepOpen(coordinator, sql, hasTimeCome)),
         since,
-        Set.of());
+        hasState(Set.of()));
   }
 
   private SimulatedClientAnswer keepOpen(
@@ -162,7 +183,8 @@ final class SimulatedSqlClient {
     long since = simulation.nanos();
     String sql = "%s SET job_key = '%s-%d'; COMMIT".formatted(start, user, keys++);
     SimulatedClientAnswer answer =
-        await(send(Optional.empty(), sql), since, Set.of(SqlState.ACTIVE_SQL_TRANSACTION));
+        await(
+            send(Optional.empty(), sql), since, hasState(Set.of(SqlState.ACTIVE_SQL_TRANSACTION)));
     simulation.check(
         !(answer instanceof SimulatedClientAnswer.Done), "a late key was accepted", sql);
   }
@@ -172,7 +194,7 @@ final class SimulatedSqlClient {
   }
 
   private SimulatedClientAnswer sendUntilDecided(
-      Optional<String> key, String sql, long since, Set<SqlState> allowed)
+      Optional<String> key, String sql, long since, Predicate<SimulatedClientAnswer.Failed> allowed)
       throws InterruptedException {
     while (true) {
       CompletableFuture<SimulatedClientAnswer> answer = send(key, sql);
@@ -192,13 +214,15 @@ final class SimulatedSqlClient {
   }
 
   private SimulatedClientAnswer await(
-      CompletableFuture<SimulatedClientAnswer> pending, long since, Set<SqlState> allowed) {
+      CompletableFuture<SimulatedClientAnswer> pending,
+      long since,
+      Predicate<SimulatedClientAnswer.Failed> allowed) {
     SimulatedClientAnswer answer = pending.join();
     simulation.note(() -> user + " is told " + answer);
     simulation.count("answer " + answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
     if (answer instanceof SimulatedClientAnswer.Failed failed) {
       simulation.check(
-          allowed.contains(failed.state())
+          allowed.test(failed)
               || isExpected(failed, Duration.ofNanos(simulation.nanos() - since))
               || hasOutlivedTooManyCoordinators(failed),
           "a job failed without an excuse",

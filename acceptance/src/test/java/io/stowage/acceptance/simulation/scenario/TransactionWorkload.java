@@ -40,6 +40,8 @@ final class TransactionWorkload {
   private final Map<Long, Boolean> cutBatches = new TreeMap<>();
   private long batches;
   private long editions;
+  private long erasuresBegun;
+  private long erasuresEnded;
   private int renames;
   private boolean renaming;
 
@@ -71,12 +73,19 @@ final class TransactionWorkload {
         }
       }
       case 6 -> renameRates(client);
-      case 7 -> client.write("ALTER TABLE debits COMPACT");
+      case 7 -> {
+        erasuresBegun++;
+        client.write("ALTER TABLE debits COMPACT");
+        erasuresEnded++;
+      }
       case 10 -> {
         long batch = ++batches;
         cutBatches.put(batch, client.write("INSERT INTO parts VALUES (%d, $1)".formatted(batch)));
       }
-      case 11 -> client.write("SELECT count(*) FROM debits");
+      case 11 -> {
+        long earlier = erasuresEnded;
+        client.queryUnderKey("SELECT count(*) FROM debits", () -> erasuresBegun > earlier);
+      }
       case 12 -> {
         neverPublished.add(++batches);
         client.sendKeyLate(transferOf(batches));

@@ -6,8 +6,8 @@
 
 **Cause.** A step's record had neither its clock nor its random seed.
 
-**Fix.** The coordinator gives each step a `StepMoment`, and the catalog records it. A step that runs again gets it back, and a corrected one gets the clock of the step that it corrects.
+**Fix.** The coordinator gives each step a `StepMoment`, and the catalog records it. In a mend that replays a later night, each step gets it back, and a corrected one gets the clock of the step that it corrects. [Other mends run at the present](night-mended-rows-fall-behind-others-watermark.md).
 
-**Test.** `NightReplayTest.aReplayHasItsFirstClockAndRandomValues` and `aDeleteSparesWhatHasEndedSinceItFirstRan`. `MendKeepsOtherNightsTest.aLaterNightsDeleteSparesWhatHasEndedSince` has the later night's DELETE.
+**Test.** `NightReplayTest.aReplayHasItsFirstClockAndRandomValues`. `MendKeepsOtherNightsTest.aLaterNightsDeleteSparesWhatHasEndedSince` has the later night's DELETE.
 
 **Cost.** About 50 bytes for each job of a night, and one read of the catalog for each job that runs again.

@@ -10,4 +10,4 @@
 
 **Test.** `NightClocksTest.aWatermarkLoadsEachRowOnce` and `aStampThatNoJobLooksAtIsNoWatermark`
 
-**Cost.** This goes by the statements' words. A job that only looks like such a reader is stale without need, and a mark that is compared or stamped only inside a view or a function is not found.
+**Cost.** This goes by the statements' words. A job that only looks like such a reader is stale without need, and a mark that is compared or stamped only inside a view or a function is not found. That matters only if the mark is stored by another job than its reader, or after a later night.

@@ -84,6 +84,65 @@ final class NightClocksTest {
   }
 
   @Test
+  void rowsThatAMendLoadsAreNewerThanAnyMarkBeforeIt() throws Exception {
+    String text = "INSERT INTO t (k) SELECT k FROM read_csv('@/${DAY}.csv')";
+    for (int day : List.of(1, 2)) {
+      nights.deliver(day + ".csv", day);
+      nights.run(day, text).succeeded();
+    }
+    nights.execute("CREATE TABLE mark AS SELECT max(at) FROM t");
+    nights.deliver("1.csv", 10);
+
+    nights.run(1, text).succeeded();
+    assertThat(nights.column("SELECT k FROM t WHERE at > (TABLE mark)")).containsExactly("10");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "BEGIN; %s; UPDATE mark SET at = stamp(); COMMIT",
+        "BEGIN; %s; UPDATE mark SET at = (TABLE clock); COMMIT",
+        "BEGIN; INSERT INTO out TABLE fresh; UPDATE mark SET at = now(); COMMIT",
+        "CREATE OR REPLACE TABLE bound AS SELECT now(); %s AND at <= (TABLE bound); UPDATE mark SET at = now()"
+      })
+  void aRepeatNeitherDoublesNorSkipsTheRowsOfAnIndirectWatermark(String around) throws Exception {
+    String fresh = "SELECT k FROM t WHERE at > (SELECT at FROM mark)";
+    nights.execute(
+        """
+        CREATE TABLE out (k int);
+        CREATE TABLE mark AS SELECT TIMESTAMPTZ '2020-01-01' AS at;
+        CREATE FUNCTION stamp() RETURNS timestamptz RETURN now();
+        CREATE VIEW clock AS SELECT now()""");
+    nights.execute("CREATE VIEW fresh AS " + fresh);
+    int k = 0;
+    for (int day : List.of(1, 1, 2)) {
+      nights.execute("INSERT INTO t VALUES (%d)".formatted(++k));
+      var _ = nights.run(day, around.formatted("INSERT INTO out " + fresh));
+    }
+
+    assertThat(nights.column("TABLE out")).containsExactly("1", "2", "3");
+  }
+
+  @Test
+  void aMarkDoesNotMovePastALoadThatIsKept() throws Exception {
+    nights.execute("CREATE TABLE other (k int); CREATE TABLE out (k int)");
+    nights.execute("CREATE TABLE mark AS SELECT TIMESTAMPTZ '2020-01-01' AS at");
+    String text =
+        """
+        INSERT INTO other SELECT k FROM t WHERE at > (SELECT at FROM mark);
+        INSERT INTO out SELECT k FROM t WHERE at > (SELECT at FROM mark);
+        UPDATE mark SET at = now()""";
+    nights.execute("INSERT INTO t VALUES (1)");
+    nights.run(1, text).succeeded();
+    nights.execute("INSERT INTO t VALUES (2)");
+
+    assertThat(nights.run(1, text, "--ignore-changes", "--rerun=other").err())
+        .contains("cannot run again", "how far the job has read");
+    nights.run(2, text).succeeded();
+    assertThat(nights.column("TABLE out")).containsExactly("1", "2");
+  }
+
+  @Test
   void aStampThatNoJobLooksAtIsNoWatermark() throws Exception {
     String text =
         "INSERT INTO t (k) SELECT k FROM read_csv('@/${DAY}.csv') WHERE k > 0 AND k NOT IN (SELECT k FROM t)";

@@ -148,20 +148,6 @@ final class NightReplayTest {
     assertThat(nights.column("SELECT DISTINCT at FROM stamps")).hasSize(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"", " AND true"})
-  void aDeleteSparesWhatHasEndedSinceItFirstRan(String correction) throws Exception {
-    nights.execute("CREATE TABLE offers AS SELECT 1 AS k, TIMESTAMPTZ '2000-01-01' AS ends_at");
-    String text =
-        "DELETE FROM offers WHERE k > 0 AND (SELECT k FROM read_csv('@/1.csv')) > 0 AND (TABLE cut) < now()";
-    nights.execute("CREATE TABLE cut AS SELECT TIMESTAMPTZ '2999-01-01'");
-    nights.run(1, text).succeeded();
-    nights.execute("CREATE OR REPLACE TABLE cut AS SELECT now()");
-
-    assertThat(nights.run(1, text + correction).succeeded()).contains("] done offers");
-    assertThat(nights.column("SELECT k FROM offers")).containsExactly("1");
-  }
-
   @Test
   void theNextNightGoesOnFromWhatTheMendHasLeft() throws Exception {
     nights.execute(

@@ -10,6 +10,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Lets a superuser give up the audit's files that are lost, as after the restore of an older
@@ -20,12 +21,15 @@ public final class LostAuditFiles {
 
   /**
    * What a TRUNCATE of the stored table does. It removes no record that could still be read, so a
-   * holder that is only down counts until it has been drained.
+   * holder that is only down counts until its drain has ended.
    */
-  public static TableChange removalFrom(TableManifest stored, ClusterTopology topology) {
+  public static TableChange removalFrom(
+      TableManifest stored, ClusterTopology topology, Set<WorkerId> emptied) {
     List<FileId> lost =
         stored.files().stream()
-            .filter(file -> file.holders().stream().allMatch(holder -> isGone(holder, topology)))
+            .filter(
+                file ->
+                    file.holders().stream().allMatch(holder -> isGone(holder, topology, emptied)))
             .map(DataFile::id)
             .toList();
     if (lost.isEmpty()) {
@@ -44,7 +48,10 @@ public final class LostAuditFiles {
     return new TableChange.ChangeRows(noRows, List.of(), lost, List.of(), List.of());
   }
 
-  private static boolean isGone(WorkerId holder, ClusterTopology topology) {
-    return topology.worker(holder).filter(worker -> worker.serves() || !worker.leaving()).isEmpty();
+  private static boolean isGone(WorkerId holder, ClusterTopology topology, Set<WorkerId> emptied) {
+    return topology
+        .worker(holder)
+        .filter(worker -> worker.serves() || !emptied.contains(holder))
+        .isEmpty();
   }
 }

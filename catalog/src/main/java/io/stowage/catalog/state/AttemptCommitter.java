@@ -141,7 +141,8 @@ final class AttemptCommitter {
     }
     TableChange change =
         name.equals(Privilege.AUDIT) && command.change() instanceof TableChange.Truncate
-            ? LostAuditFiles.removalFrom(tables.manifest(target).orElseThrow(), nodes.topology())
+            ? LostAuditFiles.removalFrom(
+                tables.manifest(target).orElseThrow(), nodes.topology(), nodes.emptied())
             : detector
                 .rebased(command.change())
                 .withFiles(

@@ -24,8 +24,10 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
    * Adds to the decisions the writes that must move, and says whether there are any.
    *
    * @param followsChanges if not, a step that merely finishes the night moves none
+   * @param isLast whether no later night has run. Otherwise steps may keep their clocks, which any
+   *     view or function that they use may read.
    */
-  boolean require(boolean followsChanges) {
+  boolean require(boolean followsChanges, boolean isLast) {
     List<NightMember> users =
         timeline.users.stream()
             .filter(it -> it.own.isPresent() && it.usesRowsOf(timeline.name))
@@ -43,8 +45,10 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
     int edit = timeline.pointOf(editor.get());
     int start = timeline.pointOf(users.getFirst());
     boolean isReadFirst = readers.stream().anyMatch(it -> timeline.pointOf(it) <= edit);
-    boolean mayMove =
-        !isFilledByNight() && !(isReadFirst && users.stream().anyMatch(Watermarks::readsClock));
+    boolean mayReadClock =
+        users.stream()
+            .anyMatch(it -> Watermarks.readsClock(it) || (!isLast && it.plan.queried().size() > 1));
+    boolean mayMove = !mayBeFilledByNight(start) && !(isReadFirst && mayReadClock);
     for (int point = edit + 1; point < timeline.slots.size(); point++) {
       Optional<NameWrite> write =
           timeline
@@ -116,10 +120,18 @@ record LateRows(WantedTimeline timeline, MendDecisions decisions) {
   }
 
   /** Then the table is no source, and the night's DELETE only makes room for its own rows. */
-  private boolean isFilledByNight() {
-    return timeline.users.stream()
-        .flatMap(step -> step.changesOf(timeline.name).stream())
-        .anyMatch(StatementEffect::addsRows);
+  private boolean mayBeFilledByNight(int start) {
+    boolean hasLeftOutWriter =
+        timeline.slots.stream()
+            .skip(start)
+            .filter(slot -> slot.author() != WantedTimeline.Author.UNDONE)
+            .filter(slot -> slot.step().filter(timeline.users::contains).isEmpty())
+            .flatMap(slot -> slot.write().stream())
+            .anyMatch(write -> !timeline.isOfOutsider(write));
+    return hasLeftOutWriter
+        || timeline.users.stream()
+            .flatMap(step -> step.changesOf(timeline.name).stream())
+            .anyMatch(StatementEffect::addsRows);
   }
 
   private boolean edits(NightMember step) {

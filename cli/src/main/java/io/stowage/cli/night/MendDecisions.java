@@ -29,9 +29,6 @@ final class MendDecisions {
 
   final Map<NightMember, Demand> running = new LinkedHashMap<>();
 
-  /** The steps that get the present time, although they have run before. */
-  final Set<NightMember> atPresent = new HashSet<>();
-
   /** The writes that are carried anew, since the version after them is not kept. */
   final Set<Position> reapplied = new HashSet<>();
 
@@ -98,7 +95,6 @@ final class MendDecisions {
   void startOver() {
     running.clear();
     reapplied.clear();
-    atPresent.clear();
     obstacles.clear();
   }
 }

@@ -117,7 +117,7 @@ final class MendPlanner {
       if (rearranges()) {
         return false;
       }
-      new Watermarks(steps, timelines, decisions).require();
+      new Watermarks(steps, timelines, decisions).require(request.followsChanges());
       timelines.values().forEach(timeline -> replayOf(timeline).require());
       List.copyOf(decisions.running.keySet())
           .forEach(step -> outside.require(step, forced.contains(step)));
@@ -150,7 +150,9 @@ final class MendPlanner {
     decisions.resumed.forEach(this::requireEarlierLoad);
     for (WantedTimeline timeline : timelines.values()) {
       isSo |= request.followsChanges() && new RestoredWrites(steps, decisions, timeline).require();
-      isSo |= new LateRows(timeline, decisions).require(request.followsChanges());
+      isSo |=
+          new LateRows(timeline, decisions)
+              .require(request.followsChanges(), steps.series().laterNights().isEmpty());
     }
     return isSo
         || decisions.resumed.addAll(

@@ -14,13 +14,15 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Chooses the {@code now()} of each step that runs, so that it never falls along the night.
+ * Chooses the {@code now()} of each step that runs, so that it never falls along a series. That is
+ * the present, since new rows with an old stamp would hide from whoever loads by the time. But a
+ * later night's step that is replayed must do what it did, so then all steps go back:
  *
  * <pre>
  * a step that has run            its first clock
  * a correction                   that of the step which it corrects
  * any other                      that of the earliest step after it that has run, or the present
- * one that takes tables as is    the present, and so does a {@link Watermarks watermark}'s reader
+ * one that takes tables as is    the present
  * </pre>
  *
  * A step of the night then gets no earlier clock than a step that it waits for.
@@ -38,6 +40,9 @@ final class StepClocks {
     decisions.running.keySet().stream()
         .filter(step -> step.own.isEmpty())
         .forEach(step -> clocks.put(step, recordedClockOf(step)));
+    if (clocks.isEmpty()) {
+      return;
+    }
     Clock ofReplays = clocks.values().stream().min(BY_TIME).orElse(PRESENT);
     Map<NightMember, Clock> ofFollowers = new HashMap<>();
     for (NightMember step : steps.members().reversed()) {
@@ -50,9 +55,8 @@ final class StepClocks {
               .findFirst()
               .orElse(following);
       boolean isOfPresent =
-          decisions.atPresent.contains(step)
-              || decisions.asIs.get(step).stream()
-                  .anyMatch(name -> !name.equals(Staleness.FILES) && !NameWrite.isOutside(name));
+          decisions.asIs.get(step).stream()
+              .anyMatch(name -> !name.equals(Staleness.FILES) && !NameWrite.isOutside(name));
       clocks.put(step, isOfPresent ? PRESENT : own);
       Clock earliest = BinaryOperator.minBy(BY_TIME).apply(own, following);
       awaitedBy(step, steps)

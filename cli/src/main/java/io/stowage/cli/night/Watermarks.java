@@ -39,7 +39,7 @@ record Watermarks(
           "now transaction_timestamp statement_timestamp current_date current_timestamp localtimestamp");
   private static final List<String> COMPARISONS = List.of("<", ">", "<=", ">=", "between");
 
-  void require() {
+  void require(boolean followsChanges) {
     for (NightMember reader : List.copyOf(decisions.running.keySet())) {
       if (reader.own.isPresent()
           && (reader.isDone() || !steps.correctedBy(reader).isEmpty())
@@ -47,12 +47,25 @@ record Watermarks(
               .anyMatch(token -> COMPARISONS.stream().anyMatch(token::is))) {
         reader.plan.queried().stream()
             .flatMap(name -> Stream.ofNullable(timelines.get(name)))
-            .forEach(timeline -> require(reader, timeline));
+            .forEach(timeline -> require(reader, timeline, followsChanges));
       }
     }
   }
 
-  private void require(NightMember reader, WantedTimeline timeline) {
+  /** Whether a step that is kept would stay behind a mark that moves to the present. */
+  private boolean leavesBehind(NightMember reader, WantedTimeline mark, boolean followsChanges) {
+    return steps.members().stream()
+        .filter(it -> it.isDone() && !decisions.runs(it) && it.changesOf(mark.name).isEmpty())
+        .anyMatch(
+            kept ->
+                (!followsChanges && kept.plan.queried().contains(mark.name))
+                    || (kept.order < reader.order
+                        && readsClock(kept)
+                        && reader.plan.queried().stream()
+                            .anyMatch(name -> !kept.changesOf(name).isEmpty())));
+  }
+
+  private void require(NightMember reader, WantedTimeline timeline, boolean followsChanges) {
     String mark = timeline.name;
     List<NightMember> writers =
         timeline.users.stream()
@@ -67,10 +80,9 @@ record Watermarks(
             ? writers
             : List.<NightMember>of()) {
       if (storesTime(writer, mark, reader)) {
-        decisions.atPresent.add(reader);
-        decisions.atPresent.add(writer);
         boolean isLast = steps.series().laterNights().isEmpty();
         if (!isLast
+            || leavesBehind(reader, timeline, followsChanges)
             || !decisions.takeAlong(
                 writer, reader, "it stores how far %s has read".formatted(reader.title()))) {
           var why =

@@ -49,6 +49,10 @@ class CsvWeakEvidenceTest extends CsvFilesTestBase {
   void aValueThatRowsAboveHaveIsNoLabel() throws IOException {
     String rows = "id,brand,amount\n1,Total,40\n2,Esso,41\n";
     assertThat(read(rows + "3,Total,42")).endsWith("3|Total|42");
+    assertThat(read("part,item,amount\nEUR,a,10\nUSD,c,5\nEUR,Total,10\nUSD,Total,5"))
+        .contains("line 5", "skip_footer => 1");
+    assertThat(read("part,item,amount\nNorth,a,10\nNorth,Total,10\nSouth,c,5\nAll,Total,15"))
+        .contains("line 5", "skip_footer => 1");
     assertThat(read(rows + ",Total,81")).contains("line 4", "skip_footer => 1");
   }
 

@@ -83,6 +83,14 @@ class CopyFromUrlTest extends ExternalFilesTestBase {
   }
 
   @Test
+  void aBadLineIsSetAsideWithAllLinesOfItsValues() throws IOException {
+    write("in.csv", "code,name\n12\" pipe,\"Deliver to\nMill Lane, Leeds\nby noon\"\nB,tap\n");
+    run("CREATE TABLE t (%s)".formatted(TEXTS));
+
+    assertThat(run("COPY t FROM '@/in.csv' (HEADER, MAX_BAD_LINES 5); TABLE t")).isEqualTo("B|tap");
+  }
+
+  @Test
   void emptyTextsAreNoEmptyRow() throws IOException {
     write("in.csv", "code,name\nHAM,Hamburg\n\"\",\"\"\n\n");
     run("CREATE TABLE t (%s)".formatted(TEXTS));

@@ -26,6 +26,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   private boolean quoted;
   private int quotedCells;
   private boolean isMisquoted;
+  private boolean hasInnerQuote;
 
   CsvFileTokenizer(LineCountingInput bytes, CsvSyntax syntax, boolean joinsReturns) {
     this(bytes, syntax, joinsReturns, false);
@@ -56,6 +57,7 @@ final class CsvFileTokenizer implements LineTokenizer {
   public boolean split(UnparsedCells cells) throws IOException {
     quotedCells = 0;
     isMisquoted = false;
+    hasInnerQuote = false;
     for (boolean more = true; more; ) {
       more = readCell(cells.sink());
       if (!more && !quoted && cells.openRowIsEndMark()) {
@@ -69,6 +71,15 @@ final class CsvFileTokenizer implements LineTokenizer {
   /** Whether the last row could not be split because of its quotes. */
   boolean isMisquoted() {
     return isMisquoted;
+  }
+
+  /** Call it once the row is split, so that a refusal knows where the next one starts. */
+  void requireOneReading() {
+    if (hasInnerQuote && doubtsInnerQuotes) {
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "a quote stands within a value, where it may be text or open a quoted part; quote the whole value, or if quotes are ordinary text say QUOTE '', or insert from read_csv");
+    }
   }
 
   boolean rowHasQuotes() {
@@ -91,12 +102,7 @@ final class CsvFileTokenizer implements LineTokenizer {
     int start = cell.size();
     int next = bytes.takeAfterPlain(outsideQuotes, cell);
     while (next != delimiter && !endsRow(next)) {
-      if (next == quote && doubtsInnerQuotes) {
-        isMisquoted = true;
-        throw new StowageException(
-            SqlState.BAD_COPY_FILE_FORMAT,
-            "a quote stands within a value, where it may be text or open a quoted part; quote the whole value, or if quotes are ordinary text say QUOTE '', or insert from read_csv");
-      }
+      hasInnerQuote |= next == quote;
       cell.putByte(next);
       next = bytes.takeAfterPlain(outsideQuotes, cell);
     }

@@ -198,6 +198,7 @@ final class CsvRowReader implements AutoCloseable {
       }
       isSplit = tokenizer.split(cells);
       if (isSplit) {
+        tokenizer.requireOneReading();
         return true;
       }
       if (!endsFile || bytes.peek() != LineCountingInput.END) {

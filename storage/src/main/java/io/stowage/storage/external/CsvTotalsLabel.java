@@ -21,20 +21,20 @@ final class CsvTotalsLabel {
   private CsvTotalsLabel() {}
 
   /**
-   * Whether a full row has its label in a later column, and a row shortly before has it there too,
-   * as with a brand or a category.
+   * Whether a full row that begins with a number or a date has its label in a later column, and a
+   * row shortly before has it there too, as with a brand or a category.
    */
   static boolean isUsualValue(UnparsedCells cells, int row, int width, UnparsedCells earlier) {
     List<String> texts =
         IntStream.range(row * width, (row + 1) * width).mapToObj(cells::string).toList();
     return texts.stream().noneMatch(String::isBlank)
+        && Character.isDigit(texts.getFirst().charAt(0))
         && IntStream.range(0, width)
             .filter(column -> LABEL.matcher(texts.get(column).strip()).matches())
             .allMatch(
                 column ->
-                    column > 0
-                        && (has(cells, row, width, column, texts.get(column))
-                            || has(earlier, earlier.rows(), width, column, texts.get(column))));
+                    (has(cells, row, width, column, texts.get(column))
+                        || has(earlier, earlier.rows(), width, column, texts.get(column))));
   }
 
   private static boolean has(UnparsedCells cells, int rows, int width, int column, String text) {

@@ -462,3 +462,4 @@ It found no assertion weakened without cause, but twelve places where a case had
 | Twenty other files | Only additions. | As strict or stricter. |
 
 Another model read two later changes, and found both as strict: the simulation [waits for its coordinators](bugs/test-simulation-reads-through-dead-coordinator.md), and `CopyFromUrlTest` wants [a quote within a value refused](bugs/copy-inch-marks-merge-rows.md).
+A third read the last two: the simulation [accepts that a repeated query has lost its rows after an erasure](bugs/test-simulation-repeats-query-after-erasure.md), and the tests of replays follow [a mend that runs at the present](bugs/night-mended-rows-fall-behind-others-watermark.md). It found that both follow the manual. A test of the night's own DELETE had been removed, and is back with a replayed night, as `NightClocksTest.besideAReplayTheNightsOwnDeleteSparesWhatHasEndedSince`.

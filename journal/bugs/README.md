@@ -10,6 +10,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`access-owner-to-escapes-stored-bytes-limit`](access-owner-to-escapes-stored-bytes-limit.md). OWNER TO escaped `max_stored_bytes`.
 - [`access-postgres-location-user-shown-in-errors`](access-postgres-location-user-shown-in-errors.md). An error of PostgreSQL showed a location's `user`.
 - [`audit-held-insert-loses-last-character`](audit-held-insert-loses-last-character.md). The audit cut the last character of a held INSERT.
+- [`audit-truncate-drops-files-of-unfinished-drain`](audit-truncate-drops-files-of-unfinished-drain.md). TRUNCATE of the audit gave up files of an unfinished drain.
 - [`audit-wrong-clock-drops-records`](audit-wrong-clock-drops-records.md). A wrong clock dropped new records from the audit.
 - [`backup-catalog-restore-breaks-repeatable-read`](backup-catalog-restore-breaks-repeatable-read.md). A snapshot saw every commit after a restore of the catalog.
 - [`backup-catalog-restore-closes-history-to-grantees`](backup-catalog-restore-closes-history-to-grantees.md). A restore of the catalog closed the new history to grantees.
@@ -20,6 +21,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`batch-held-rows-exhaust-coordinator`](batch-held-rows-exhaust-coordinator.md). Rows that were to be held filled the coordinator.
 - [`batch-of-long-statement-exhausts-coordinator`](batch-of-long-statement-exhausts-coordinator.md). A batch of a long statement filled the coordinator.
 - [`catalog-failed-command-makes-members-differ`](catalog-failed-command-makes-members-differ.md). After a command had thrown, a restarted member differed from the others.
+- [`copy-bad-line-with-inch-mark-invents-rows`](copy-bad-line-with-inch-mark-invents-rows.md). A bad line with an inch mark invented rows.
 - [`copy-empty-rows-drops-empty-texts`](copy-empty-rows-drops-empty-texts.md). COPY with EMPTY_ROWS false dropped rows of empty texts.
 - [`copy-inch-marks-merge-rows`](copy-inch-marks-merge-rows.md). COPY from a URL merged the rows between two inch marks.
 - [`csv-copy-from-url-guesses-values`](csv-copy-from-url-guesses-values.md). COPY from a URL guessed as `read_csv` does.
@@ -30,6 +32,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`csv-one-stray-point-multiplies-column`](csv-one-stray-point-multiplies-column.md). One stray point multiplied a column by a thousand.
 - [`csv-own-row-of-nulls-is-dropped`](csv-own-row-of-nulls-is-dropped.md). A row of only NULLs was dropped from a CSV file that COPY had written.
 - [`csv-padded-number-loses-its-point`](csv-padded-number-loses-its-point.md). A padded number lost its point.
+- [`csv-total-after-another-total-is-a-row`](csv-total-after-another-total-is-a-row.md). A total after another total was loaded as a row.
 - [`csv-total-beside-currency-doubles-sum`](csv-total-beside-currency-doubles-sum.md). A total beside its currency was loaded as a row.
 - [`dbt-contract-cuts-text`](dbt-contract-cuts-text.md). A contract of dbt cut texts off.
 - [`dbt-grants-not-revoked-from-teams-table`](dbt-grants-not-revoked-from-teams-table.md). A reader who was taken out of a dbt model's grants kept them.
@@ -97,6 +100,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-late-correction-erases-history-of-dimension`](night-late-correction-erases-history-of-dimension.md). A late correction erased the history of a dimension.
 - [`night-late-rows-are-deleted-but-not-moved`](night-late-rows-are-deleted-but-not-moved.md). Late rows were deleted but not moved.
 - [`night-late-rows-are-read-but-not-edited`](night-late-rows-are-read-but-not-edited.md). Late rows were read but not edited.
+- [`night-late-rows-deleted-behind-view-or-absent-load`](night-late-rows-deleted-behind-view-or-absent-load.md). A repeat deleted late rows behind a view, or without its load.
 - [`night-mend-after-restore-publishes-but-says-stale`](night-mend-after-restore-publishes-but-says-stale.md). A mend after a RESTORE was published, and then called stale.
 - [`night-mend-mistakes-days-of-another-zone`](night-mend-mistakes-days-of-another-zone.md). A mend took another time zone's days for the night's.
 - [`night-mend-repeats-grant-and-retention-over-others`](night-mend-repeats-grant-and-retention-over-others.md). A mend repeated its GRANT, COMMENT and SET RETENTION over those of others.
@@ -105,6 +109,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-mend-runs-clock-backwards`](night-mend-runs-clock-backwards.md). A mend's clock ran backwards.
 - [`night-mend-starves-beside-steady-appends`](night-mend-starves-beside-steady-appends.md). A night could not be mended beside a steady feed.
 - [`night-mend-undoes-others-layout-and-index`](night-mend-undoes-others-layout-and-index.md). A mend took back the layout and the indexes that the owner had declared since.
+- [`night-mended-rows-fall-behind-others-watermark`](night-mended-rows-fall-behind-others-watermark.md). A mend's new rows hid behind another job's watermark.
 - [`night-misses-corrected-postgres-source`](night-misses-corrected-postgres-source.md). A night missed a corrected table of PostgreSQL.
 - [`night-next-night-stale-after-mend-of-swap`](night-next-night-stale-after-mend-of-swap.md). The next night was stale after the mend of a swap.
 - [`night-next-night-stale-after-rename-or-comment`](night-next-night-stale-after-rename-or-comment.md). The next night was stale after a RENAME, a GRANT or a COMMENT.
@@ -135,6 +140,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`night-under-set-role-applies-correction-twice`](night-under-set-role-applies-correction-twice.md). A correction under SET ROLE was added to what it corrected.
 - [`night-waits-for-ever-for-frozen-coordinator`](night-waits-for-ever-for-frozen-coordinator.md). A night waited for ever for a frozen coordinator.
 - [`night-watermark-loads-late-rows-twice`](night-watermark-loads-late-rows-twice.md). A watermark loaded late rows twice.
+- [`night-watermark-skips-rows-that-no-job-has-read`](night-watermark-skips-rows-that-no-job-has-read.md). A watermark moved past rows that no job had read.
 - [`night-with-key-and-json-cannot-be-mended`](night-with-key-and-json-cannot-be-mended.md). A table with a key and JSON could not be mended.
 - [`night-wrong-clock-repeats-append`](night-wrong-clock-repeats-append.md). A wrong clock made the catalog forget a night.
 - [`plan-left-joins-on-one-key-cannot-be-planned`](plan-left-joins-on-one-key-cannot-be-planned.md). Twenty LEFT JOINs on one key could not be planned.
@@ -169,6 +175,7 @@ Each entry says how a bug showed, what caused it, how it was fixed, which test s
 - [`test-relay-plan-fails-by-seed`](test-relay-plan-fails-by-seed.md). A property of relays failed for some seeds, and its seed was random.
 - [`test-restarted-member-finds-its-port-taken`](test-restarted-member-finds-its-port-taken.md). A member that a test restarted found its port taken.
 - [`test-simulation-reads-through-dead-coordinator`](test-simulation-reads-through-dead-coordinator.md). The simulation's last query went to a coordinator that was still down.
+- [`test-simulation-repeats-query-after-erasure`](test-simulation-repeats-query-after-erasure.md). The simulation wanted the rows of a query whose table was erased.
 - [`test-waits-for-repair-that-does-not-run`](test-waits-for-repair-that-does-not-run.md). A test waited for a third copy that only repair makes.
 
 ## Found at 04b6a0b5 or since

@@ -6,7 +6,7 @@
 
 **Cause.** A step's record had neither its clock nor its random seed.
 
-**Fix.** The coordinator gives each step a `StepMoment`, and the catalog records it. In a mend that replays a later night, each step gets it back, and a corrected one gets the clock of the step that it corrects. [Other mends run at the present](night-mended-rows-fall-behind-others-watermark.md).
+**Fix.** The coordinator gives each step a `StepMoment`, and the catalog records it. In a mend that replays a later night, each step gets it back, and a corrected one gets the clock of the step that it corrects. [Other mends run at the present](night-mended-rows-fall-behind-others-watermark.md) on purpose, and so does their DELETE.
 
 **Test.** `NightReplayTest.aReplayHasItsFirstClockAndRandomValues`. `MendKeepsOtherNightsTest.aLaterNightsDeleteSparesWhatHasEndedSince` has the later night's DELETE.
 

@@ -83,6 +83,25 @@ final class NightClocksTest {
     assertThat(nights.column("TABLE due")).containsExactly("2");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", " AND true"})
+  void besideAReplayTheNightsOwnDeleteSparesWhatHasEndedSince(String correction) throws Exception {
+    nights.execute("CREATE TABLE offers AS SELECT 1 AS k");
+    nights.execute("CREATE TABLE cut_1 AS SELECT TIMESTAMPTZ '2999-01-01'");
+    nights.execute("CREATE TABLE cut_2 AS TABLE cut_1");
+    String text =
+        "UPDATE offers SET k = k + (SELECT k FROM read_csv('@/${DAY}.csv')); DELETE FROM offers WHERE (TABLE cut_${DAY}) < now()";
+    for (int day : List.of(1, 2)) {
+      nights.deliver(day + ".csv", day);
+      nights.run(day, text).succeeded();
+    }
+    nights.deliver("1.csv", 10);
+    nights.execute("CREATE OR REPLACE TABLE cut_1 AS SELECT now()");
+
+    assertThat(nights.run(1, text + correction).succeeded()).contains("of day2");
+    assertThat(nights.column("TABLE offers")).containsExactly("13");
+  }
+
   @Test
   void rowsThatAMendLoadsAreNewerThanAnyMarkBeforeIt() throws Exception {
     String text = "INSERT INTO t (k) SELECT k FROM read_csv('@/${DAY}.csv')";

@@ -37,12 +37,13 @@ final class StepClocks {
   private final Map<NightMember, Clock> clocks = new HashMap<>();
 
   StepClocks(NightSteps steps, MendDecisions decisions) {
+    if (decisions.running.keySet().stream()
+        .allMatch(it -> it.own.isPresent() || steps.isOwn(it.id))) {
+      return;
+    }
     decisions.running.keySet().stream()
         .filter(step -> step.own.isEmpty())
         .forEach(step -> clocks.put(step, recordedClockOf(step)));
-    if (clocks.isEmpty()) {
-      return;
-    }
     Clock ofReplays = clocks.values().stream().min(BY_TIME).orElse(PRESENT);
     Map<NightMember, Clock> ofFollowers = new HashMap<>();
     for (NightMember step : steps.members().reversed()) {

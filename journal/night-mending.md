@@ -44,7 +44,7 @@ The history then gets the interim version, and the present one again after it.
 
 **Wrong guess: a step's first clock is always the right one.** Within an hour, a tester showed that [clocks then fall](bugs/night-mend-runs-clock-backwards.md) along a night, and that [a watermark](bugs/night-watermark-loads-late-rows-twice.md) needs the present.
 Finding watermarks by their words lost too, at 5dc68de71: a second tester got past it with views, functions and [other nights' marks](bugs/night-mended-rows-fall-behind-others-watermark.md). So clocks go back only where a later night is replayed.
-`Watermarks` still goes by words to tell which kept step must run with a reader. The coordinator should record which steps have read the clock.
+`Watermarks` still goes by words to tell which kept step must run with a reader. A third tester found that it and `LateRows` still lose rows that 8d2475ac8 kept; [the known issues](../README.md#known-issues) have those cases. The coordinator should record which steps have read the clock.
 
 `ReplayedNightsFuzzTest` runs single nights of a series again in any order, while they share a delivery table or file, others append, and history ends. Of 186 such runs on 30 seeds, 131 were mended and 55 were stale, and none left a wrong row.
 One of the stale ones had no need to be: the branch's copy had a stranger's later rows in another subpartition, so it was not kept. Those are now taken out of the interim version. Of 494 runs on 80 seeds after that, 153 were stale, and none named a lost version unless that history had been ended.
